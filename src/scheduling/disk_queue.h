@@ -1,9 +1,6 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
-#include <deque>
-#include <optional>
 #include <utility>
 
 #include "base/ids.h"
@@ -21,8 +18,8 @@ struct DiskFlow {
   VolumeId volume;  // Set for the requests of clients only.
 };
 
-// Orders the background operations of a disk. Flows take turns by cost, and checkpoints may be
-// paced in addition. It does no I/O and reads no clock.
+// Orders the background operations of a disk. Flows take turns by cost. It does no I/O and reads no
+// clock.
 template <typename Item>
 class DiskQueue {
  public:
@@ -31,48 +28,26 @@ class DiskQueue {
     Item item;
   };
 
-  // Whether Pop has an entry to return.
-  bool HasReadyEntry() const { return !ready_.IsEmpty(); }
-
-  bool AreCheckpointsPaced() const { return checkpoint_credit_.has_value(); }
+  bool IsEmpty() const { return flows_.IsEmpty(); }
 
   void Push(DiskFlow flow, Entry entry) {
-    if (flow.work_class == WorkClass::kCheckpoint) {
-      paced_.push_back(std::move(entry));
-      ReleasePacedEntries();
-    } else {
-      const int weight = flow.work_class == WorkClass::kForeground ? kExcessForegroundWeight : 1;
-      ready_.PushBack({flow.work_class, flow.volume}, weight * kDiskQuantumCost, std::move(entry));
-    }
+    flows_.PushBack({flow.work_class, flow.volume},
+                    GetDiskWeight(flow.work_class) * kDiskQuantumCost, std::move(entry));
   }
 
   Entry Pop() {
-    Entry entry = ready_.Pop();
-    ready_.Charge(static_cast<int64_t>(entry.cost));
+    Entry entry = flows_.Pop();
+    flows_.Charge(static_cast<int64_t>(entry.cost));
     return entry;
   }
 
-  // Lets checkpoints incur `cost` more, and from then on no more than further calls allow. Without
-  // a `cost` they are not paced, as is the case initially.
-  void PaceCheckpoints(std::optional<int64_t> cost) {
-    checkpoint_credit_ =
-        cost ? std::optional(std::min(checkpoint_credit_.value_or(0) + *cost, kDiskQuantumCost))
-             : std::nullopt;
-    ReleasePacedEntries();
-  }
-
  private:
-  void ReleasePacedEntries() {
-    for (; !paced_.empty() && checkpoint_credit_.value_or(1) > 0; paced_.pop_front()) {
-      if (checkpoint_credit_) *checkpoint_credit_ -= static_cast<int64_t>(paced_.front().cost);
-      ready_.PushBack({WorkClass::kCheckpoint, {}}, kAdmittedWorkWeight * kDiskQuantumCost,
-                      std::move(paced_.front()));
-    }
+  static int GetDiskWeight(WorkClass work_class) {
+    if (work_class == WorkClass::kCheckpoint) return kAdmittedWorkWeight;
+    return work_class == WorkClass::kForeground ? kExcessForegroundWeight : 1;
   }
 
-  FairQueue<std::pair<WorkClass, VolumeId>, Entry> ready_;
-  std::deque<Entry> paced_;
-  std::optional<int64_t> checkpoint_credit_;
+  FairQueue<std::pair<WorkClass, VolumeId>, Entry> flows_;
 };
 
 }  // namespace cleat

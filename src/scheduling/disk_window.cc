@@ -20,6 +20,7 @@ bool DiskWindow::IsProbing(Instant now) const {
 
 DiskWindow::Operation DiskWindow::AddOperation(uint64_t cost, Instant now) {
   window_.AddRequest(cost);
+  in_flight_cost_ += cost;
   return {cost, now, /*is_probe=*/operation_count_++ < kMinDiskQueueDepth && IsProbing(now)};
 }
 
@@ -41,6 +42,7 @@ void DiskWindow::RecordCompletion(const Operation& operation, Instant now, Durat
 
 void DiskWindow::RemoveOperation(const Operation& operation) {
   window_.RemoveRequest(operation.cost);
+  in_flight_cost_ -= operation.cost;
   --operation_count_;
 }
 

@@ -22,6 +22,7 @@ class DiskWindow {
   };
 
   bool HasRoom(Instant now) const;
+  uint64_t GetInFlightCost() const { return in_flight_cost_; }
   Operation AddOperation(uint64_t cost, Instant now);
   // Call before RemoveOperation, unless the operation needed no I/O. The target latency is twice
   // the idle latency, plus `extra_delay`.
@@ -33,6 +34,7 @@ class DiskWindow {
 
   CongestionWindow window_;
   uint64_t operation_count_ = 0;
+  uint64_t in_flight_cost_ = 0;
   Duration idle_latency_{};
   uint64_t probe_count_ = 0;  // Completed in the current probe.
   Duration probe_latency_sum_{};

@@ -32,9 +32,11 @@ Seq Checkpointer::GetLastDiscardSeq() const { return records_.GetLastDiscardSeq(
 uint64_t Checkpointer::GetImageId() const { return metadata_.GetImageId(); }
 uint64_t Checkpointer::GetLogCharge() const { return records_.GetCharge(); }
 
-void Checkpointer::UpdateSchedule() {
-  context_.scheduler.Update({owner_.shared_from_this(), static_cast<CheckpointSource*>(this)});
+std::shared_ptr<CheckpointSource> Checkpointer::GetSharedPointer() {
+  return {owner_.shared_from_this(), static_cast<CheckpointSource*>(this)};
 }
+
+void Checkpointer::UpdateSchedule() { context_.scheduler.Update(*this); }
 
 void Checkpointer::SetStableSeq(Seq seq) {
   writer_.SetStableEpoch(metadata_.GetNext().sealed_epoch);

@@ -39,6 +39,7 @@ class Checkpointer final : private CheckpointSource {
   void UpdateSchedule();
 
  private:
+  std::shared_ptr<CheckpointSource> GetSharedPointer() override;
   uint64_t GetImageId() const override;
   Need GetCheckpointNeed() const override;
   uint64_t GetLogCharge() const override;

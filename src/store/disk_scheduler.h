@@ -8,13 +8,15 @@
 #include <optional>
 
 #include "io/runtime.h"
+#include "scheduling/background_limit.h"
+#include "scheduling/checkpoint_pacer.h"
 #include "scheduling/disk_queue.h"
 #include "scheduling/disk_window.h"
 
 namespace cleat {
 
-// Starts the background I/O of one store, in the order of a DiskQueue and within a DiskWindow.
-// Foreground I/O does not wait for it. Not thread-safe.
+// Starts the background I/O of one store, in the order of a DiskQueue, and within both a DiskWindow
+// and a BackgroundLimit. Foreground I/O does not wait for it. Not thread-safe.
 class DiskScheduler {
   struct Releaser {
     Releaser() = default;
@@ -28,10 +30,17 @@ class DiskScheduler {
   // another.
   using Permit = std::unique_ptr<DiskScheduler, Releaser>;
 
-  explicit DiskScheduler(Runtime& runtime) : runtime_(runtime), gap_timer_(runtime.clock) {}
+  explicit DiskScheduler(Runtime& runtime, bool splits_transfers = true)
+      : runtime_(runtime), splits_transfers_(splits_transfers), gap_timer_(runtime.clock) {}
 
   // Completes in a slice of its own, in which the caller prepares and starts the operation.
-  Task<Permit> Acquire(DiskFlow flow, uint64_t io_bytes);
+  Task<Permit> Acquire(DiskFlow flow, uint64_t io_bytes) {
+    return Acquire(flow, io_bytes, io_bytes);
+  }
+  // For one of the operations of a transfer of `transfer_bytes`.
+  Task<Permit> Acquire(DiskFlow flow, uint64_t io_bytes, uint64_t transfer_bytes);
+  // Returns the size of the next operation of a transfer that would prefer `max_bytes`.
+  uint64_t LimitOperationBytes(uint64_t max_bytes) const;
 
   // Holds `permit` until `operation`, which has just started, completes.
   template <typename T>
@@ -39,10 +48,8 @@ class DiskScheduler {
     if (operation.IsDone()) co_return operation.TakeResult();
     T result = co_await operation;
     completion_time_ = runtime_.clock.Now();
-    // A deeper queue costs commits latency, and raises the rate of a disk that is saturated.
     if (const auto& counted = permit.get_deleter().operation) {
-      window_.RecordCompletion(*counted, runtime_.clock.Now(),
-                               queue_.AreCheckpointsPaced() ? 0ms : kUnpacedDiskQueueDelay);
+      window_.RecordCompletion(*counted, completion_time_, kUnpacedDiskQueueDelay);
     }
     co_return result;
   }
@@ -66,30 +73,46 @@ class DiskScheduler {
 
   // Call around each foreground log write. Its flush would have to cover whatever starts meanwhile,
   // so operations wait for a gap between such writes, for up to kMaxForegroundLead.
-  void BeginForegroundWrite();
+  void BeginForegroundWrite(Instant now);
   void EndForegroundWrite();
 
-  // See DiskQueue::PaceCheckpoints.
-  void PaceCheckpoints(std::optional<int64_t> cost);
+  // Call before EndForegroundWrite, if the write has a record that is not part of a flood.
+  void RecordCommit(Instant start_time, Instant now);
+  // Lets checkpoints incur `cost` more, and from then on no more than further calls allow. Without
+  // a `cost` they are not paced, as is the case initially.
+  void PaceCheckpoints(std::optional<double> cost);
+  // `pressure` rises from 0 to 1 as the log fills, and the delay that commits may suffer with it.
+  void SetLogPressure(double pressure) {
+    extra_delay_ = std::chrono::round<Duration>(pressure * kUnpacedDiskQueueDelay);
+  }
   // While checkpoints are overdue, foreground writes that load the disk wait for their turn too.
   void SetCheckpointsOverdue(bool are_overdue) { are_checkpoints_overdue_ = are_overdue; }
   bool AreCheckpointsOverdue() const { return are_checkpoints_overdue_; }
-
   Task<> WaitForSlice(WorkClass work_class) { return runtime_.executor.WaitForSlice(work_class); }
 
  private:
   // Emptied by the first of its two queues that reaches it.
   using Waiter = std::shared_ptr<std::optional<Promise<Permit>>>;
 
-  bool CanStartOperation() const;
+  bool IsAtLimit(Instant now) const { return window_.GetInFlightCost() >= limit_.GetMaxCost(now); }
+  void QueuePacedOperations();
+  bool CanStartOperation();
   void ScheduleDispatch();
   Task<> DispatchOperations();
   // Starts small operations of clients while slow ones occupy the window.
   void BypassStalledWindow();
+  void StartSmallOperations(size_t max_bypass_count);
 
   Runtime& runtime_;
+  const bool splits_transfers_;
   DiskQueue<Waiter> queue_;
+  std::deque<DiskQueue<Waiter>::Entry> paced_operations_;  // They enter `queue_` in order.
+  CheckpointPacer pacer_;
+  bool are_checkpoints_paced_ = false;
+  Timer pacing_timer_{runtime_.clock};
   DiskWindow window_;
+  BackgroundLimit limit_;
+  Duration extra_delay_{};
   std::list<Instant> read_start_times_;
   Instant completion_time_ = runtime_.clock.Now();
   bool are_checkpoints_overdue_ = false;
@@ -98,6 +121,7 @@ class DiskScheduler {
   Timer gap_timer_;
   std::deque<Waiter> small_operations_;  // They are in `queue_` too.
   size_t bypass_count_ = 0;
+  size_t large_operation_count_ = 0;  // In `window_`.
   Instant dispatch_time_ = runtime_.clock.Now();
   Timer bypass_timer_{runtime_.clock};
   Task<> dispatcher_;

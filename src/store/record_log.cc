@@ -12,6 +12,14 @@
 
 namespace cleat {
 
+struct PendingAppend : FreeListAllocated {
+  std::shared_ptr<ReplicaOwner> owner;
+  std::shared_ptr<LoggedRecord> record;
+  OperationBarrier::Token token;
+  absl::InlinedVector<Promise<Status>, 1> waiters;  // The callers of Append.
+  std::optional<WorkClass> work_class;              // Set by StartAppend.
+};
+
 RecordLog::RecordLog(const ReplicaParts& parts)
     : context_(parts.context),
       owner_(parts.owner),
@@ -20,37 +28,61 @@ RecordLog::RecordLog(const ReplicaParts& parts)
       damage_(parts.damage) {}
 
 Task<Status> RecordLog::Append(Record record) {
-  const RecordHeader& header = record.header;
-  Status status = metadata_.CheckUsable();
-  if (status.ok()) status = context_.log.GetLimits().CheckPayloadBytes(record.payload.size());
-  if (!status.ok() || header.seq <= metadata_.GetDurable().GetBaseSeq())
-    return MakeCompletedTask(status);
-  CLEAT_CHECK(record.payload.size() == header.GetPayloadBytes());
-  std::shared_ptr<LoggedRecord> logged = records_.Find(header.epoch, header.seq);
-  if (logged && logged->is_durable) return MakeCompletedTask(status);
-  if (logged) return logged->waiters.emplace_back().GetTask();
+  const Result<PendingAppend*> append = FindOrStartAppend(record);
+  if (!append.ok() || *append == nullptr) return MakeCompletedTask(append.status());
+  return (*append)->waiters.emplace_back().GetTask();
+}
 
+RecordPresence RecordLog::StartAppend(Record record) {
+  const Result<PendingAppend*> append = FindOrStartAppend(record);
+  if (!append.ok()) return RecordPresence::kAbsent;
+  if (*append == nullptr) return RecordPresence::kDurable;
+  (*append)->work_class = record.work_class;
+  return RecordPresence::kPending;
+}
+
+Result<PendingAppend*> RecordLog::FindOrStartAppend(Record& record) {
+  const RecordHeader& header = record.header;
+  CLEAT_RETURN_IF_ERROR(metadata_.CheckUsable());
+  CLEAT_RETURN_IF_ERROR(context_.log.GetLimits().CheckPayloadBytes(record.payload.size()));
+  if (header.seq <= metadata_.GetDurable().GetBaseSeq())
+    return static_cast<PendingAppend*>(nullptr);
+  CLEAT_CHECK(record.payload.size() == header.GetPayloadBytes());
+  if (const std::shared_ptr<LoggedRecord> earlier = records_.Find(header.epoch, header.seq)) {
+    CLEAT_CHECK(earlier->is_durable == (earlier->pending == nullptr));
+    return earlier->pending;
+  }
   auto entry = MakeRecordEntry(metadata_.GetImageId(), record);
   if (record.is_payload_lost) {
     entry->MarkDamaged();
     damage_.AddDamage({&header.range, 1});
   }
-  logged = std::make_shared<LoggedRecord>(LoggedRecord{header, entry});
-  records_.Add(logged);
+  auto append = std::make_unique<PendingAppend>();
+  append->owner = owner_.shared_from_this();
+  append->record = std::make_shared<LoggedRecord>(header, entry);
+  append->token = metadata_.BeginLogWrite();
+  PendingAppend* const result = append->record->pending = append.get();
+  records_.Add(append->record);
   metadata_.CountAppendedBytes(header.GetPayloadBytes());
   context_.log.AppendRecord(
       {.entry = std::move(entry),
        .flow = {record.work_class, metadata_.GetChunk().volume},
-       .on_completion = [this, owner = owner_.shared_from_this(), logged,
-                         token = metadata_.BeginLogWrite()](const Status& result) {
-         logged->is_durable = result.ok();
-         records_.AdvancePrefix();
-         owner_.RefreshState();
-         for (const Promise<Status>& waiter : std::exchange(logged->waiters, {})) {
-           waiter.Set(metadata_.CheckUsable());
-         }
+       .on_completion = [this, append = std::move(append)](const Status& status) {
+         CompleteAppend(*append, status);
        }});
-  return logged->waiters.emplace_back().GetTask();
+  return result;
+}
+
+void RecordLog::CompleteAppend(PendingAppend& append, const Status& result) {
+  append.record->is_durable = result.ok();
+  append.record->pending = nullptr;
+  records_.AdvancePrefix();
+  owner_.RefreshPrefix();
+  const Status status = metadata_.CheckUsable();
+  for (const Promise<Status>& waiter : append.waiters) waiter.Set(status);
+  if (status.ok() && append.work_class && on_durable_) {
+    on_durable_(append.record->header, *append.work_class);
+  }
 }
 
 Task<Status> RecordLog::Seal(Epoch epoch) {

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/callback.h"
 #include "base/task.h"
 #include "replication/floor.h"
 #include "replication/log_runs.h"
@@ -14,6 +15,7 @@
 namespace cleat {
 
 struct LoggedRecord;
+struct PendingAppend;
 
 enum class RecordPresence : uint8_t { kAbsent, kPending, kDurable };
 
@@ -35,6 +37,14 @@ class RecordLog {
   // once. Appends complete in any order, and a small record never waits for the I/O of a bulk
   // record.
   Task<Status> Append(Record record);
+  // As Append, without a Task. Returns kDurable or kAbsent where that would succeed or fail at
+  // once. After kPending, the durability handler runs once for the record's identity, unless the
+  // store fails or the replica is deleted.
+  RecordPresence StartAppend(Record record);
+  // `handler` may be null. It never runs inline, and sees the new `contiguous_seq`. It may append,
+  // and must not replace itself.
+  using DurabilityHandler = Callback<void(const RecordHeader&, WorkClass)>;
+  void SetDurabilityHandler(DurabilityHandler handler) { on_durable_ = std::move(handler); }
   // Raises `sealed_epoch`. Completes when it and every earlier Append and Start are durable.
   Task<Status> Seal(Epoch epoch);
   // Atomically sets `started_epoch` and makes `runs` the log through `last_seq`, voiding every
@@ -66,6 +76,9 @@ class RecordLog {
   Task<Result<Record>> LoadRecord(std::shared_ptr<LoggedRecord> record);
 
  private:
+  // Returns null if the record is durable already.
+  Result<PendingAppend*> FindOrStartAppend(Record& record);
+  void CompleteAppend(PendingAppend& append, const Status& result);
   Task<Status> SaveFloor(Floor floor);
   Task<Status> WaitForEarlierWrites();
 
@@ -74,6 +87,7 @@ class RecordLog {
   ReplicaMetadataWriter& metadata_;
   RecordIndex& records_;
   DamageTracker& damage_;
+  DurabilityHandler on_durable_;
 };
 
 }  // namespace cleat

@@ -41,7 +41,7 @@ class LocalStore final : public Store {
              std::vector<RecoveredBatch> batches, std::vector<std::shared_ptr<LogEntry>>& entries)
       : runtime_(runtime),
         options_(options),
-        disk_scheduler_(runtime_),
+        disk_scheduler_(runtime_, options.splits_transfers),
         log_(runtime_, disk_scheduler_, std::move(file), options.cache_bytes, std::move(batches),
              entries, [this] { HandleFailure(); }),
         images_(runtime_, disk, disk_scheduler_, options.cache_bytes, options.max_open_image_count),

@@ -17,6 +17,8 @@ struct StoreOptions {
   uint64_t log_bytes = 1 * kGiB;
   uint64_t cache_bytes = 128 * kMiB;  // Payloads kept in memory until they are checkpointed.
   size_t max_open_image_count = kMaxOpenImageFiles;  // Beyond those that are in use.
+  // See DiskScheduler::LimitOperationBytes. IoOptions::bulk_write_latency needs it off.
+  bool splits_transfers = true;
   bool upgrades_images = true;  // Those of earlier releases, in the background.
 };
 

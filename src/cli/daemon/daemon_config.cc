@@ -201,6 +201,7 @@ Result<ChunkserverConfig> LoadChunkserverConfig(const std::filesystem::path& pat
                                   std::pair("scrub_rate", options.shard.scrub_bytes_per_second)}) {
     if (rate == 0) file.Reject(key, "expected a rate above 0");
   }
+  config.options.store.splits_transfers = config.io.bulk_write_latency == 0ns;
   if (ReadObsoleteShardCount(file)) spdlog::info("{}", kShardCountNotice);
   if (!file.Contains("network_threads")) {
     // One core is left for the kernel's network and disk work.

@@ -17,6 +17,11 @@ constexpr size_t kMaxConcurrentCheckpoints = 64;
 constexpr uint64_t kMinIntervalBytes = 32 * kKiB;
 constexpr Duration kRetryDelay = 500ms;
 
+// Rises linearly from 0 at `low` to 1 at `high`.
+double GetFraction(uint64_t value, uint64_t low, uint64_t high) {
+  return static_cast<double>(std::clamp(value, low, high) - low) / static_cast<double>(high - low);
+}
+
 }  // namespace
 
 CheckpointScheduler::CheckpointScheduler(Clock& clock, DiskScheduler& disk, Log& log,
@@ -30,16 +35,20 @@ CheckpointScheduler::CheckpointScheduler(Clock& clock, DiskScheduler& disk, Log&
       idle_appended_bytes_(UINT64_MAX),
       timer_(clock) {}
 
-void CheckpointScheduler::Update(const std::shared_ptr<CheckpointSource>& source) {
-  Enqueue(source, log_.GetAppendedBytes());
-  Poll();
+void CheckpointScheduler::Update(CheckpointSource& source) {
+  const Need need = source.GetCheckpointNeed();
+  const bool is_known = need == source.need_ && need != Need::kUrgent &&
+                        (need != Need::kEventual || source.is_waiting_ || source.is_running_);
+  if (!is_known) Enqueue(source.GetSharedPointer(), log_.GetAppendedBytes());
+  if (!is_known || log_.GetAppendedBytes() >= next_poll_bytes_ || !log_.GetFailure().ok()) Poll();
 }
 
 void CheckpointScheduler::Enqueue(const std::shared_ptr<CheckpointSource>& source,
                                   uint64_t appended_bytes) {
   const Need need = source->GetCheckpointNeed();
-  if (std::exchange(source->is_retained_, need == Need::kRetained) != source->is_retained_) {
-    if (source->is_retained_) {
+  const bool is_retained = need == Need::kRetained;
+  if ((std::exchange(source->need_, need) == Need::kRetained) != is_retained) {
+    if (is_retained) {
       retained_.emplace(source->GetImageId(), source);
       StartTimer();
     } else {
@@ -64,6 +73,7 @@ void CheckpointScheduler::Poll() {
   while (running_.size() < max_running_count_ && StartNext()) {
   }
   const bool is_active = log_.GetAppendedBytes() != idle_appended_bytes_;
+  next_poll_bytes_ = log_.GetAppendedBytes() + (is_active ? interval_bytes_ / 1024 : 1);
   if (!waiting_.empty() || (is_active && !(running_.empty() && retained_.empty()))) StartTimer();
   is_polling_ = false;
 }
@@ -88,6 +98,15 @@ uint64_t CheckpointScheduler::GetBacklogBytes(uint64_t start_bytes) const {
   return std::clamp(log_.GetLiveBytes(), age_bytes / 2, age_bytes);
 }
 
+bool CheckpointScheduler::IsDue(const Candidate& candidate) const {
+  if (candidate.appended_bytes < due_appended_bytes_) return true;
+  if (log_.GetAppendedBytes() == idle_appended_bytes_) return true;
+  // The checkpoint of a small part of the backlog is short, and may begin later.
+  const uint64_t own_bytes = std::min(candidate.source->GetLogCharge(), interval_bytes_);
+  return GetBacklogBytes(candidate.appended_bytes) >=
+         interval_bytes_ + (interval_bytes_ - own_bytes) / 4;
+}
+
 bool CheckpointScheduler::StartNext() {
   const uint64_t appended_bytes = log_.GetAppendedBytes();
   Candidate next;
@@ -95,10 +114,7 @@ bool CheckpointScheduler::StartNext() {
     next = {std::move(urgent_.front()), appended_bytes};
     urgent_.pop_front();
     next.source->is_urgent_ = false;
-  } else if (!waiting_.empty() &&
-             (GetBacklogBytes(waiting_.front().appended_bytes) >= interval_bytes_ ||
-              waiting_.front().appended_bytes < due_appended_bytes_ ||
-              appended_bytes == idle_appended_bytes_)) {
+  } else if (!waiting_.empty() && IsDue(waiting_.front())) {
     next = std::move(waiting_.front());
     waiting_.pop_front();
     next.source->is_waiting_ = false;
@@ -114,16 +130,14 @@ bool CheckpointScheduler::StartNext() {
 Task<> CheckpointScheduler::Run(Candidate candidate) {
   const std::shared_ptr<CheckpointSource> source = std::move(candidate.source);
   source->is_running_ = true;
-  const auto running = running_.insert(running_.end(), candidate.appended_bytes);
+  running_.insert(candidate.appended_bytes);
   co_await WaitForRound();
   const uint64_t start_bytes = log_.GetAppendedBytes();
   // A checkpoint frees at most this much in its fixed round trips, so a small cache must not limit
   // it.
   const uint64_t max_charge = std::max(2 * interval_bytes_, log_.GetLimits().capacity_bytes / 8);
-  // Keeps the work out of the foreground request that made it due.
-  co_await disk_.WaitForSlice(WorkClass::kCheckpoint);
   Status status = co_await source->RunCheckpoint(max_charge, /*is_retry=*/false);
-  running_.erase(running);
+  running_.erase(running_.find(candidate.appended_bytes));
   if (!status.ok()) {
     ++stalled_count_;
     Poll();
@@ -152,6 +166,8 @@ CheckpointScheduler::Urgency CheckpointScheduler::SuspendPacing() {
 
 Task<> CheckpointScheduler::WaitForRound() {
   if (is_paced_) co_await round_began_.Wait();
+  // Keeps the work out of the foreground request that made it due.
+  co_await disk_.WaitForSlice(WorkClass::kCheckpoint);
 }
 
 void CheckpointScheduler::UpdatePace() {
@@ -159,17 +175,23 @@ void CheckpointScheduler::UpdatePace() {
   const uint64_t logged_cost =
       log_.GetAppendedCost() - std::exchange(paced_cost_, log_.GetAppendedCost());
   // A checkpoint starts one interval behind, and the cache overflows at two.
-  const uint64_t backlog_bytes = running_.empty() ? 0 : GetBacklogBytes(std::ranges::min(running_));
-  const uint64_t late_bytes = backlog_bytes - std::min(backlog_bytes, interval_bytes_);
-  const bool is_awaited = !running_.empty() && std::ranges::min(running_) < due_appended_bytes_;
-  is_paced_ = !is_awaited && late_bytes < interval_bytes_ * 5 / 8 &&
-              appended_bytes != idle_appended_bytes_ && urgency_.use_count() == 1 && !IsStalled() &&
-              log_.GetFailure().ok() &&
-              log_.GetLiveBytes() < log_.GetLimits().admission_limit_bytes / 2;
-  disk_.SetCheckpointsOverdue(late_bytes >= interval_bytes_);
-  // The factor rises from 0 to 2.5, and settles where checkpoints just keep up.
-  const uint64_t cost = 4 * logged_cost * late_bytes / interval_bytes_;
-  disk_.PaceCheckpoints(is_paced_ ? std::optional<int64_t>(cost) : std::nullopt);
+  const uint64_t backlog_bytes = running_.empty() ? 0 : GetBacklogBytes(*running_.begin());
+  const double lateness = GetFraction(backlog_bytes, interval_bytes_, 2 * interval_bytes_);
+  const uint64_t admission_bytes = log_.GetLimits().admission_limit_bytes;
+  const bool is_awaited = !running_.empty() && *running_.begin() < due_appended_bytes_;
+  is_paced_ = !is_awaited && lateness < 1 && appended_bytes != idle_appended_bytes_ &&
+              urgency_.use_count() == 1 && !IsStalled() && log_.GetFailure().ok() &&
+              log_.GetLiveBytes() < admission_bytes / 2;
+  disk_.SetCheckpointsOverdue(lateness >= 1);
+  disk_.SetLogPressure(
+      running_.empty()
+          ? 0
+          : std::max(GetFraction(backlog_bytes, interval_bytes_ * 15 / 8, 3 * interval_bytes_),
+                     GetFraction(log_.GetLiveBytes(), admission_bytes / 2, admission_bytes)));
+  // The checkpoint of one chunk's whole interval ends at a lateness of about 3/4.
+  const double factor = 1.25 + 2 * lateness * lateness;
+  disk_.PaceCheckpoints(is_paced_ ? std::optional(factor * static_cast<double>(logged_cost))
+                                  : std::nullopt);
   if (is_paced_ && appended_bytes < next_round_bytes_) return;
   next_round_bytes_ = appended_bytes + interval_bytes_ / 16;
   round_began_.NotifyAll();

@@ -15,6 +15,8 @@ class CheckpointSource {
 
   virtual ~CheckpointSource() = default;
 
+  // The result keeps the replica alive.
+  virtual std::shared_ptr<CheckpointSource> GetSharedPointer() = 0;
   virtual uint64_t GetImageId() const = 0;
   // kRetained: only a peer's retention keeps records from being checkpointed.
   virtual Need GetCheckpointNeed() const = 0;
@@ -31,9 +33,9 @@ class CheckpointSource {
  private:
   friend class CheckpointScheduler;
 
+  Need need_ = Need::kNone;  // As the scheduler last saw it.
   bool is_waiting_ = false;
   bool is_urgent_ = false;
-  bool is_retained_ = false;
   bool is_running_ = false;
   std::shared_ptr<void> urgency_;  // Held while its need is urgent.
 };

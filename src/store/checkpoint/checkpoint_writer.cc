@@ -66,6 +66,7 @@ Task<Status> CheckpointWriter::WriteCheckpoint(Seq limit_seq, uint64_t max_charg
   if (!overlay->extents.IsEmpty()) {
     image_.SetApplying(overlay, checkpoint.seq);
     status = co_await image_.BeginUpdate(update, /*is_requested=*/false);
+    co_await update.WaitForSlice();  // One log write resumes all checkpoints of a round.
     // A damaged record becomes damaged blocks, which can be repaired.
     const ChunkView view = image_.MakeView(overlay->extents, {WorkClass::kCheckpoint});
     if (status.ok())
@@ -75,12 +76,17 @@ Task<Status> CheckpointWriter::WriteCheckpoint(Seq limit_seq, uint64_t max_charg
     status = image_.FinishUpdate(update, status,
                                  ListOverwrittenRanges(overlay->extents, damage_.GetRanges()));
   }
-  overlay.reset();  // Otherwise it would keep the records, and then free them all in one slice.
   if (status.ok()) {
     auto table_file = co_await StoreRequestTable(checkpoint);
     reclaimer_.AddDeferredRange(update.GetDeferredRange());
     status = co_await InstallCheckpoint(std::move(checkpoint), std::move(table_file),
                                         /*is_requested=*/false);
+  }
+  // Its destructor would free all records in one slice.
+  while (overlay.use_count() == 1 && !overlay->extents.IsEmpty()) {
+    overlay->extents.PrefetchAfter(0);
+    overlay->extents.EraseFirst(kItemsPerSlice);
+    if (!overlay->extents.IsEmpty()) co_await update.WaitForSlice();
   }
   co_return status;
 }

@@ -1,6 +1,9 @@
 #include "store/image/block_table.h"
 
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // Selects AVX2 or AVX-512 at run time, instead of SSE2.
+#endif
 
 #include <algorithm>
 #include <span>

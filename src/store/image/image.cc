@@ -319,11 +319,22 @@ Task<Result<VerifiedBytes>> Image::Read(ByteRange range) {
 
 Task<Result<VerifiedBytes>> Image::ReadWithinPage(ByteRange range) {
   const uint64_t page_index = range.offset / kTablePageSpanBytes;
-  if (!IsMapped(page_index)) co_return VerifiedBytes{AllocateZeros(range.length)};
-  auto loaded = co_await LoadPage(page_index);
+  if (!IsMapped(page_index)) {
+    return MakeCompletedTask<Result<VerifiedBytes>>(VerifiedBytes{AllocateZeros(range.length)});
+  }
+  const std::shared_ptr<CachedTablePage> page = context_.pages.Find({id_, page_index});
+  const bool is_loaded = page && page->load_status && page->load_status->ok();
+  return is_loaded ? ReadSlots(range, page->table) : LoadPageAndRead(range);
+}
+
+Task<Result<VerifiedBytes>> Image::LoadPageAndRead(ByteRange range) {
+  auto loaded = co_await LoadPage(range.offset / kTablePageSpanBytes);
   if (loaded.status().code() == StatusCode::kIoError) co_return MakeUnreadableBytes(range);
   CLEAT_CO_ASSIGN_OR_RETURN(const auto page, std::move(loaded));
-  const TablePage& table = page->table;
+  co_return co_await ReadSlots(range, page->table);
+}
+
+Task<Result<VerifiedBytes>> Image::ReadSlots(ByteRange range, const TablePage& table) {
   ReadTasks reads;
   for (uint64_t offset = range.offset; offset < range.end();) {
     uint64_t end = offset + kBlockBytes;
@@ -331,11 +342,11 @@ Task<Result<VerifiedBytes>> Image::ReadWithinPage(ByteRange range) {
     while (end < range.end() && table.GetState(end) == state && state != BlockState::kFragmented) {
       end += kBlockBytes;
     }
-    if (end - offset == range.length) co_return co_await ReadSlot(range, table);
+    if (end - offset == range.length) return ReadSlot(range, table);
     reads.push_back(ReadSlot(ByteRange::FromBounds(offset, end), table));
     offset = end;
   }
-  co_return co_await Concatenate(std::move(reads), range.length);
+  return Concatenate(std::move(reads), range.length);
 }
 
 // All blocks of `range` have one state. If that is kFragmented, it is one block.

@@ -37,13 +37,13 @@ struct VerifiedBytes {
 // Returns the offsets of the blocks in which a corrupt range starts or ends.
 std::set<uint64_t> ListPartlyDamagedBlocks(const VerifiedBytes& blocks);
 
-// Whole blocks, and the checksums that they had when they were received.
+using BlockChecksums = absl::InlinedVector<BlockChecksum, 8>;
+
+// Whole blocks. Their checksums contain the CRC32C that they had when they were received.
 struct ChecksummedBlocks {
   std::vector<Buffer> buffers;
-  BlockCrcs crcs;
+  BlockChecksums checksums;
 };
-
-using BlockChecksums = absl::InlinedVector<BlockChecksum, 8>;
 
 // Consecutive blocks that are all holes, or all not.
 struct BlockRun {
@@ -156,6 +156,9 @@ class Image {
   // Completes the load of `pages`, which are consecutive from `first_index`. Null ones are skipped.
   Task<> ReadPages(uint64_t first_index, TablePages pages);
   Task<Result<VerifiedBytes>> ReadWithinPage(ByteRange range);
+  Task<Result<VerifiedBytes>> LoadPageAndRead(ByteRange range);
+  // These two use `table` only before they return.
+  Task<Result<VerifiedBytes>> ReadSlots(ByteRange range, const TablePage& table);
   Task<Result<VerifiedBytes>> ReadSlot(ByteRange range, const TablePage& table);
   Task<Result<BlockFragments>> LoadFragments(uint64_t offset, PageGeneration generation);
   Task<Result<VerifiedBytes>> ReadFragmentedBlock(uint64_t offset, PageGeneration generation);

@@ -276,26 +276,18 @@ Task<Status> ImageUpdate::MarkDamaged(ByteRange range, BlockChecksum expected_ch
 }
 
 Task<Status> ImageUpdate::OverwriteBlocks(uint64_t offset, ChecksummedBlocks blocks, Seq seq) {
-  CLEAT_CHECK(offset + blocks.crcs.size() * kBlockBytes <= GetTableSpan(offset).end());
+  CLEAT_CHECK(offset + blocks.checksums.size() * kBlockBytes <= GetTableSpan(offset).end());
   CLEAT_COVER("store_reused_block_checksums");
   CLEAT_CO_ASSIGN_OR_RETURN(TablePage* const table,
                             co_await GetTable(offset / kTablePageSpanBytes));
-  BlockChecksums checksums;
-  for (Buffer& buffer : blocks.buffers) {
-    buffer = AlignBuffer(std::move(buffer));
-    for (std::string_view rest = buffer.view(); !rest.empty(); rest.remove_prefix(kBlockBytes)) {
-      const size_t index = checksums.size();
-      checksums.push_back(BlockChecksum::Compute(rest.substr(0, kBlockBytes), blocks.crcs[index],
-                                                 offset + index * kBlockBytes));
-    }
-  }
-  image_.context_.written_bytes += blocks.crcs.size() * kBlockBytes;
+  for (Buffer& buffer : blocks.buffers) buffer = AlignBuffer(std::move(buffer));
+  image_.context_.written_bytes += blocks.checksums.size() * kBlockBytes;
   const Durability durability = table->GetState(offset) == BlockState::kPrimarySlot
                                     ? Durability::kUnsyncedOverwrite
                                     : Durability::kUnsynced;
   CLEAT_CO_RETURN_IF_ERROR(co_await file_->Write(GetFileOffset(offset, BlockState::kPrimarySlot),
                                                  std::move(blocks.buffers), durability));
-  for (const BlockChecksum checksum : checksums) {
+  for (const BlockChecksum checksum : blocks.checksums) {
     SetBlock(*table, offset, BlockState::kPrimarySlot, checksum, seq, /*is_freed=*/false);
     offset += kBlockBytes;
   }

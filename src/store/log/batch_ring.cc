@@ -19,9 +19,8 @@ uint64_t BatchRing::FindOldestPosition() {
   return head_position_;
 }
 
-std::vector<BatchItem> BatchRing::SelectOldestEntries(uint64_t step_bytes,
-                                                      uint64_t max_batch_bytes) const {
-  std::vector<BatchItem> items;
+BatchItems BatchRing::SelectOldestEntries(uint64_t step_bytes, uint64_t max_batch_bytes) const {
+  BatchItems items;
   uint64_t entry_bytes = 0;
   for (size_t index = 0; index < std::min(batches_.size(), kMaxReclaimStepBatches); ++index) {
     const LogBatch& batch = batches_[index];

@@ -21,7 +21,7 @@ class BatchRing {
   uint64_t FindOldestPosition();
   // Returns the entries of the oldest batches: about `step_bytes`, and no more than fit one batch
   // of `max_batch_bytes`.
-  std::vector<BatchItem> SelectOldestEntries(uint64_t step_bytes, uint64_t max_batch_bytes) const;
+  BatchItems SelectOldestEntries(uint64_t step_bytes, uint64_t max_batch_bytes) const;
 
   // In order, and before any BeginBatch.
   LogBatch& AddRecoveredBatch(uint64_t position);

@@ -4,17 +4,13 @@
 #include <iterator>
 #include <utility>
 
-#include "base/concurrency.h"
 #include "base/test_hooks.h"
 
 namespace cleat {
 namespace {
 
-// One write holds a 512 KiB record. A larger one is encoded and written in several.
-constexpr uint64_t kMaxBlocksPerWrite = 130;
 // With this many foreground writes in progress, only a full batch starts another.
 constexpr size_t kMaxPartialBatches = 8;
-constexpr Duration kLatencySampleLifetime = 2s;
 
 }  // namespace
 
@@ -35,7 +31,7 @@ Log::Log(Runtime& runtime, DiskScheduler& disk, LogFile file, uint64_t cache_byt
   for (RecoveredBatch& source : batches) {
     LogBatch& batch = ring_.AddRecoveredBatch(source.position);
     for (RecoveredEntry& found : std::exchange(source.entries, {})) {
-      auto entry = std::make_shared<LogEntry>(std::move(found.descriptor), Buffer());
+      auto entry = std::make_shared<LogEntry>(found.descriptor, Buffer());
       entry->payload_bytes_ = found.payload_bytes;
       entry->is_damaged_ = found.is_payload_damaged;
       entry->is_submitted_ = true;
@@ -60,6 +56,9 @@ void Log::AppendRecord(LogAppend append) {
   if (append.flow.work_class == WorkClass::kForeground && !is_bulk) {
     foreground_lane_.queue.push_back(std::move(append));
   } else {
+    if (!is_bulk && append.flow.work_class != WorkClass::kRepair) {
+      floods_.RecordBacklogWrite(append.flow.volume, runtime_.clock.Now());
+    }
     const std::pair key(append.flow.volume, is_bulk);
     backlog_.PushBack(key, kDiskQuantumCost, std::move(append));
   }
@@ -121,13 +120,16 @@ void Log::SubmitLane(Lane& lane) {
   }
   while (!lane.queue.empty() && CanStartBatch(lane, /*is_full=*/true)) {
     const bool is_metadata = &lane == &metadata_lane_;
+    const uint64_t max_bytes = &lane == &backlog_lane_
+                                   ? disk_.LimitOperationBytes(limits_.group_commit_bytes)
+                                   : limits_.group_commit_bytes;
     size_t append_count = 0;
     uint64_t entry_bytes = 0;
     uint64_t charge = 0;
     for (const LogAppend& append : lane.queue) {
       const uint64_t total_bytes = entry_bytes + append.entry->GetEncodedBytes();
       charge += GetCharge(*append.entry);
-      if (append_count > 0 && total_bytes > limits_.group_commit_bytes) break;
+      if (append_count > 0 && total_bytes > max_bytes) break;
       if (GetUsedBytes() + GetBatchBytes(total_bytes) > lane.limit_bytes) break;
       if (!is_metadata && submitted_bytes_ + charge > lane.limit_bytes) break;
       entry_bytes = total_bytes;
@@ -145,9 +147,10 @@ void Log::SubmitLane(Lane& lane) {
 
 Task<> Log::WriteAppends(Lane& lane, size_t append_count, uint64_t batch_bytes) {
   const auto end = lane.queue.begin() + static_cast<ptrdiff_t>(append_count);
-  std::vector<LogAppend> appends(std::move_iterator(lane.queue.begin()), std::move_iterator(end));
+  std::vector<LogAppend, FreeListAllocator<LogAppend>> appends(
+      std::move_iterator(lane.queue.begin()), std::move_iterator(end));
   lane.queue.erase(lane.queue.begin(), end);
-  std::vector<BatchItem> items;
+  BatchItems items;
   items.reserve(append_count);
   bool is_requested = false;
   for (const LogAppend& append : appends) {
@@ -162,9 +165,10 @@ Task<> Log::WriteAppends(Lane& lane, size_t append_count, uint64_t batch_bytes) 
   ++lane.write_count;
   lane.write_bytes += batch_bytes;
   const bool is_foreground = &lane == &foreground_lane_;
-  if (is_foreground) disk_.BeginForegroundWrite();
+  const Instant start_time = runtime_.clock.Now();
+  if (is_foreground) disk_.BeginForegroundWrite(start_time);
   co_await WriteBatch(std::move(items), is_requested, &lane);
-  if (is_foreground) disk_.EndForegroundWrite();
+  if (is_foreground) EndForegroundWrite(appends, start_time);
   lane.write_bytes -= batch_bytes;
   --lane.write_count;
   for (LogAppend& append : appends) {
@@ -176,13 +180,25 @@ Task<> Log::WriteAppends(Lane& lane, size_t append_count, uint64_t batch_bytes) 
   ScheduleSubmission();
 }
 
-Task<> Log::WriteBatch(std::vector<BatchItem> items, bool is_requested, const Lane* lane) {
+void Log::EndForegroundWrite(std::span<const LogAppend> appends, Instant start_time) {
+  const auto is_commit = [&](const LogAppend& append) {
+    return !floods_.IsFlooding(append.flow.volume, start_time);
+  };
+  // Foreground records that saturate the disk are a flood too.
+  if (start_time >= excess_foreground_time_ + kIdlePeriod &&
+      std::ranges::any_of(appends, is_commit)) {
+    disk_.RecordCommit(start_time, runtime_.clock.Now());
+  }
+  disk_.EndForegroundWrite();
+}
+
+Task<> Log::WriteBatch(BatchItems items, bool is_requested, const Lane* lane) {
   BatchHeader header{.durable_position = ring_.GetDurablePosition()};
   for (const BatchItem& item : items) {
     header.directory_bytes += sizeof(EntryHeader) + item.entry->descriptor_.size();
   }
   uint64_t data_bytes = sizeof(header) + header.directory_bytes;
-  std::vector<Buffer> parts;
+  BatchEncoder::Parts parts;
   parts.reserve(items.size() + 1);
   char* directory = parts.emplace_back(Buffer::Allocate(data_bytes)).data() + sizeof(header);
   const auto add_to_directory = [&](std::string_view bytes) {
@@ -192,7 +208,7 @@ Task<> Log::WriteBatch(std::vector<BatchItem> items, bool is_requested, const La
     const LogEntry& entry = *item.entry;
     add_to_directory(ViewBytes(EntryHeader{static_cast<uint32_t>(entry.descriptor_.size()),
                                            entry.payload_bytes_, entry.is_damaged_}));
-    add_to_directory(entry.descriptor_);
+    add_to_directory(entry.GetDescriptor());
     item.payload_offset = static_cast<uint32_t>(data_bytes);
     data_bytes += item.payload.size();
     parts.push_back(std::move(item.payload));
@@ -204,7 +220,7 @@ Task<> Log::WriteBatch(std::vector<BatchItem> items, bool is_requested, const La
   LogBatch& batch = ring_.BeginBatch(batch_bytes);
   CLEAT_CHECK(GetUsedBytes() <= limits_.capacity_bytes);
   BatchEncoder encoder(GetGeneration(), batch.position, std::move(parts), file_.GetSectorCrcs());
-  const Status status = co_await WriteBlocks(encoder, batch_bytes, lane);
+  const Status status = co_await StartWrites(encoder, lane);
   if (!status.ok()) Fail(status);
   if (!failure_.ok()) co_return;
 
@@ -218,68 +234,23 @@ Task<> Log::WriteBatch(std::vector<BatchItem> items, bool is_requested, const La
   reclaimer_.ScheduleReclaim();
 }
 
-Task<Status> Log::WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, const Lane* lane) {
-  constexpr uint64_t kMaxWriteBytes = kMaxBlocksPerWrite * kBlockBytes;
-  TaskWindow writes;
-  const bool is_backlog = lane == &backlog_lane_;
-  const bool is_excess_foreground = lane == &foreground_lane_ && disk_.AreCheckpointsOverdue() &&
-                                    lane->write_bytes > kMaxUnqueuedForegroundBytes;
-  is_backlog_batch_waiting_ |= is_backlog;
-  const Instant start_time = is_backlog ? runtime_.clock.Now() : Instant();
-  for (uint64_t offset = 0; offset < batch_bytes && !writes.HasFailed(); offset += kMaxWriteBytes) {
-    const auto queue_time =
-        write_queue_times_.insert(write_queue_times_.end(), runtime_.clock.Now());
-    DiskScheduler::Permit permit;
-    // Only copy-forward has a batch of several writes outside the backlog.
-    if (is_backlog || is_excess_foreground || offset > 0) {
-      permit = co_await disk_.Acquire(
-          {is_excess_foreground ? WorkClass::kForeground : WorkClass::kReplication},
-          std::min(batch_bytes - offset, kMaxWriteBytes));
-    }
-    Task<Status> write;
-    if (is_backlog) {
-      const Buffer blocks = encoder.AllocateBlocks(kMaxBlocksPerWrite);
-      write = EncodeAndWrite(encoder, blocks, queue_time);
-      encoder.SkipBlocks(blocks);
-    } else {
-      write_queue_times_.erase(queue_time);
-      const uint64_t position = encoder.GetPosition();
-      write = WriteTimed(position, encoder.EncodeBlocks(kMaxBlocksPerWrite));
-    }
-    writes.Add(permit ? disk_.Track(std::move(permit), std::move(write)) : std::move(write));
-    if (is_backlog && offset == 0) {
+Task<Status> Log::StartWrites(BatchEncoder& encoder, const Lane* lane) {
+  if (lane == &backlog_lane_) {
+    is_backlog_batch_waiting_ = true;
+    const auto start_next_batch = [this, start_time = runtime_.clock.Now()] {
       backlog_turn_delay_ += (runtime_.clock.Now() - start_time - backlog_turn_delay_) / 4;
       is_backlog_batch_waiting_ = false;
       SubmitLane(backlog_lane_);
       reclaimer_.ScheduleReclaim();
-    }
+    };
+    return writer_.WriteInBackground(encoder, WorkClass::kReplication, start_next_batch);
   }
-  co_return co_await writes.Drain();
-}
-
-Task<Status> Log::EncodeAndWrite(BatchEncoder encoder, Buffer blocks,
-                                 std::list<Instant>::iterator queue_time) {
-  const uint64_t position = encoder.GetPosition();
-  co_await runtime_.executor.RunBulkWork(
-      blocks.size(),
-      [encoder = std::move(encoder), blocks]() mutable { encoder.FillBlocks(blocks); });
-  write_queue_times_.erase(queue_time);
-  co_return co_await WriteTimed(position, std::move(blocks));
-}
-
-Task<Status> Log::WriteTimed(uint64_t position, Buffer blocks) {
-  const auto start_time = write_start_times_.insert(write_start_times_.end(), runtime_.clock.Now());
-  written_bytes_ += blocks.size();
-  const Status status = co_await RepeatWhileFull([&] { return file_.Write(position, blocks); });
-  const Instant now = runtime_.clock.Now();
-  // Weighs a sample by the time that it stands for, so that the average spans about a second.
-  const double weight =
-      std::min((now - last_completion_time_) / std::chrono::duration<double>(0.5), 0.5);
-  const auto change = (now - *start_time - average_latency_) * weight;
-  average_latency_ += std::chrono::round<Duration>(change);
-  last_completion_time_ = now;
-  write_start_times_.erase(start_time);
-  co_return status;
+  if (lane == &foreground_lane_ && disk_.AreCheckpointsOverdue() &&
+      lane->write_bytes > kMaxUnqueuedForegroundBytes) {
+    excess_foreground_time_ = runtime_.clock.Now();
+    return writer_.WriteInBackground(encoder, WorkClass::kForeground, nullptr);
+  }
+  return writer_.WriteAtOnce(encoder);
 }
 
 bool Log::IsWaitingForSpace() const {
@@ -293,33 +264,12 @@ Task<> Log::AdvanceTail(uint64_t tail_position) {
               tail_position <= ring_.GetDurablePosition());
   superblock.tail_position = tail_position;
   superblock.durable_position = ring_.GetDurablePosition();
-  const Status status = co_await RepeatWhileFull([&] { return file_.WriteSuperblock(superblock); });
+  const Status status = co_await writer_.WriteSuperblock(superblock);
   if (!status.ok()) Fail(status);
   // Submission sets it again if the space is still not enough.
   for (Lane* lane : {&foreground_lane_, &metadata_lane_, &backlog_lane_})
     lane->is_waiting_for_space = false;
   ScheduleSubmission();
-}
-
-Task<Status> Log::RepeatWhileFull(Callback<Task<Status>()> write) {
-  while (true) {
-    const Status status = co_await write();
-    if (status.code() != StatusCode::kNoSpace || !failure_.ok()) co_return status;
-    CLEAT_COVER("store_repeated_log_write");
-    co_await Sleep(runtime_.clock, kSharedRetryDelay);
-  }
-}
-
-Duration Log::GetWriteLatency() const {
-  const Instant now = runtime_.clock.Now();
-  const bool is_recent = now - last_completion_time_ < kLatencySampleLifetime;
-  Duration latency = is_recent ? average_latency_ : Duration();
-  if (!write_start_times_.empty()) latency = std::max(latency, now - write_start_times_.front());
-  // A shorter wait for a turn or for encoding is ordinary load, and says nothing about the disk.
-  if (!write_queue_times_.empty() && now - write_queue_times_.front() >= kStallTimeout) {
-    latency = std::max(latency, now - write_queue_times_.front());
-  }
-  return latency;
 }
 
 Duration Log::GetQueueDelay() const {
@@ -344,17 +294,22 @@ void Log::Detach(LogEntry& entry) {
 }
 
 void Log::AddToCache(LogEntry& entry) {
-  entry.cache_position_ = cached_entries_.insert(cached_entries_.end(), &entry);
+  entry.older_cached_ = std::exchange(newest_cached_, &entry);
+  (entry.older_cached_ != nullptr ? entry.older_cached_->newer_cached_ : oldest_cached_) = &entry;
   cached_bytes_ += entry.payload_bytes_;
-  while (cached_bytes_ > cache_limit_bytes_) DropPayload(*cached_entries_.front());
+  while (cached_bytes_ > cache_limit_bytes_) DropPayload(*oldest_cached_);
 }
 
 void Log::DropPayload(LogEntry& entry) {
   if (entry.payload_.empty()) return;
-  cached_entries_.erase(entry.cache_position_);
+  LogEntry* const older = std::exchange(entry.older_cached_, nullptr);
+  LogEntry* const newer = std::exchange(entry.newer_cached_, nullptr);
+  (older != nullptr ? older->newer_cached_ : oldest_cached_) = newer;
+  (newer != nullptr ? newer->older_cached_ : newest_cached_) = older;
   cached_bytes_ -= entry.payload_bytes_;
   entry.payload_ = {};
   entry.block_crcs_.clear();
+  entry.image_checksums_.clear();
 }
 
 void Log::Release(LogEntry& entry) {

@@ -2,14 +2,16 @@
 
 #include <cstdint>
 #include <deque>
-#include <list>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "base/callback.h"
 #include "base/task_group.h"
 #include "io/runtime.h"
+#include "scheduling/flood_detector.h"
 #include "store/disk_scheduler.h"
+#include "store/log/batch_writer.h"
 #include "store/log/log_file.h"
 #include "store/log/log_limits.h"
 #include "store/log/log_reclaimer.h"
@@ -72,9 +74,8 @@ class Log {
   uint64_t GetAppendedBytes() const { return appended_bytes_; }
   // The total GetCost of the records.
   uint64_t GetAppendedCost() const { return appended_cost_; }
-  uint64_t GetWrittenBytes() const { return written_bytes_; }
-  // Includes the age of a write that is in progress, or has stalled before it reached the disk.
-  Duration GetWriteLatency() const;
+  uint64_t GetWrittenBytes() const { return writer_.GetWrittenBytes(); }
+  Duration GetWriteLatency() const { return writer_.GetWriteLatency(); }
   // The typical wait of one backlog batch for its turn on the disk, whatever is queued behind it.
   Duration GetBacklogTurnDelay() const { return backlog_turn_delay_; }
   // Estimates how long the entries that wait for a write will take to be submitted.
@@ -90,7 +91,7 @@ class Log {
   // Writes a superblock, and then submits the appends that lacked space.
   Task<> AdvanceTail(uint64_t tail_position);
   // Moves the entries to a new batch. The caller has checked that it fits.
-  Task<> WriteCopies(std::vector<BatchItem> items) {
+  Task<> WriteCopies(BatchItems items) {
     return WriteBatch(std::move(items), /*is_requested=*/false, /*lane=*/nullptr);
   }
 
@@ -100,7 +101,7 @@ class Log {
     size_t write_count = 0;
     uint64_t write_bytes = 0;  // The size of the batches in progress.
     bool is_waiting_for_space = false;
-    std::deque<LogAppend> queue;
+    std::deque<LogAppend, FreeListAllocator<LogAppend>> queue;
   };
 
   void AccountAppend(const LogAppend& append);
@@ -111,13 +112,9 @@ class Log {
   void SubmitLane(Lane& lane);
   Task<> WriteAppends(Lane& lane, size_t append_count, uint64_t batch_bytes);
   // Takes the next position before it first suspends. Moves the entries there on success.
-  Task<> WriteBatch(std::vector<BatchItem> items, bool is_requested, const Lane* lane);
-  Task<Status> WriteBlocks(BatchEncoder& encoder, uint64_t batch_bytes, const Lane* lane);
-  Task<Status> EncodeAndWrite(BatchEncoder encoder, Buffer blocks,
-                              std::list<Instant>::iterator queue_time);
-  Task<Status> WriteTimed(uint64_t position, Buffer blocks);
-  // A copy-on-write file system may lack space for an overwrite, which is then repeated.
-  Task<Status> RepeatWhileFull(Callback<Task<Status>()> write);
+  Task<> WriteBatch(BatchItems items, bool is_requested, const Lane* lane);
+  Task<Status> StartWrites(BatchEncoder& encoder, const Lane* lane);
+  void EndForegroundWrite(std::span<const LogAppend> appends, Instant start_time);
   void Attach(const std::shared_ptr<LogEntry>& entry, LogBatch& batch, uint32_t payload_offset);
   void Detach(LogEntry& entry);
   void AddToCache(LogEntry& entry);
@@ -131,16 +128,16 @@ class Log {
   const uint64_t cache_limit_bytes_;
   Callback<> on_failure_;
   Status failure_;
+  BatchWriter writer_{runtime_, disk_, file_, failure_};
+  FloodDetector floods_;
 
   Lane metadata_lane_;
   Lane foreground_lane_;
   Lane backlog_lane_;  // Its queue holds the next batch, which is taken from `backlog_`.
   FairQueue<std::pair<VolumeId, bool>, LogAppend> backlog_;  // By volume, and whether it is bulk.
   BatchRing ring_;
-  std::list<LogEntry*> cached_entries_;   // Oldest first.
-  std::list<Instant> write_start_times_;  // Oldest first.
-  std::list<Instant> write_queue_times_;  // Of writes that have not reached the disk. Oldest first.
-
+  LogEntry* oldest_cached_ = nullptr;
+  LogEntry* newest_cached_ = nullptr;
   uint64_t requested_position_;
   uint64_t live_bytes_ = 0;
   uint64_t submitted_bytes_ = 0;
@@ -149,10 +146,8 @@ class Log {
   uint64_t cached_bytes_ = 0;
   uint64_t appended_bytes_ = 0;
   uint64_t appended_cost_ = 0;
-  uint64_t written_bytes_ = 0;
-  Duration average_latency_{};
   Duration backlog_turn_delay_{};
-  Instant last_completion_time_;
+  Instant excess_foreground_time_ = Instant::min();  // When such a write last had to queue.
   bool is_submission_scheduled_ = false;
   bool is_backlog_batch_waiting_ = false;  // For the DiskScheduler to start its first write.
 

@@ -6,11 +6,11 @@
 
 namespace cleat {
 
-LogEntry::LogEntry(std::string descriptor, Buffer payload, BlockCrcs block_crcs)
-    : descriptor_(std::move(descriptor)),
-      payload_(std::move(payload)),
+LogEntry::LogEntry(std::string_view descriptor, Buffer payload, BlockCrcs block_crcs)
+    : payload_(std::move(payload)),
       block_crcs_(std::move(block_crcs)),
-      payload_bytes_(static_cast<uint32_t>(payload_.size())) {
+      payload_bytes_(static_cast<uint32_t>(payload_.size())),
+      descriptor_(descriptor.begin(), descriptor.end()) {
   if (block_crcs_.empty()) ComputeBlockCrcs(payload_.view(), block_crcs_);
   CLEAT_CHECK(block_crcs_.size() * kBlockBytes == AlignUp(payload_bytes_, kBlockBytes));
 }

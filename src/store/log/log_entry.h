@@ -3,11 +3,12 @@
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
-#include <list>
 #include <memory>
-#include <string>
+#include <string_view>
+#include <vector>
 
 #include "base/crc32c.h"
+#include "base/free_list.h"
 #include "store/log/log_format.h"
 
 namespace cleat {
@@ -17,11 +18,13 @@ struct LogBatch;
 // Something that the log keeps until it is released.
 class LogEntry {
  public:
+  static constexpr size_t kMaxInlineDescriptorBytes = 96;
+
   // `descriptor` stays in memory and is returned by recovery. `payload` is only cached. Its
   // `block_crcs` are computed if they are empty.
-  LogEntry(std::string descriptor, Buffer payload, BlockCrcs block_crcs = {});
+  LogEntry(std::string_view descriptor, Buffer payload, BlockCrcs block_crcs = {});
 
-  std::string_view GetDescriptor() const { return descriptor_; }
+  std::string_view GetDescriptor() const { return {descriptor_.data(), descriptor_.size()}; }
   uint64_t GetPayloadBytes() const { return payload_bytes_; }
   // In a batch.
   uint64_t GetEncodedBytes() const {
@@ -30,6 +33,11 @@ class LogEntry {
   // Both are empty if the payload is not cached. The bytes have not been verified.
   const Buffer& GetCachedPayload() const { return payload_; }
   const BlockCrcs& GetBlockCrcs() const { return block_crcs_; }
+  // The BlockChecksum values of a cached payload, if they were set.
+  const BlockCrcs& GetImageChecksums() const { return image_checksums_; }
+  void SetImageChecksums(BlockCrcs checksums) { image_checksums_ = std::move(checksums); }
+  // Verifies the blocks of the cached payload that overlap `range`.
+  bool IsCacheIntact(ByteRange range) const;
   bool IsIn(const LogBatch& batch) const { return batch_ == &batch; }
   bool IsSuperseded() const { return is_superseded_; }
   bool IsReleased() const { return is_released_; }
@@ -40,20 +48,20 @@ class LogEntry {
  private:
   friend class Log;
 
-  // Verifies the blocks of the cached payload that overlap `range`.
-  bool IsCacheIntact(ByteRange range) const;
-
-  std::string descriptor_;
   Buffer payload_;
   BlockCrcs block_crcs_;
+  BlockCrcs image_checksums_;
   uint32_t payload_bytes_;
   uint32_t payload_offset_ = 0;  // In the data of `batch_`.
   LogBatch* batch_ = nullptr;    // Set while the entry is durable and not released.
-  std::list<LogEntry*>::iterator cache_position_;  // Valid if `batch_` and `payload_` are set.
+  // Its neighbors in the log's list of cached payloads, while `batch_` and `payload_` are set.
+  LogEntry* older_cached_ = nullptr;
+  LogEntry* newer_cached_ = nullptr;
   bool is_submitted_ = false;
   bool is_superseded_ = false;  // Its successor has a position, so it must not move past that.
   bool is_released_ = false;
   bool is_damaged_ = false;
+  absl::InlinedVector<char, kMaxInlineDescriptorBytes> descriptor_;
 };
 
 struct LogBatch {
@@ -70,5 +78,7 @@ struct BatchItem {
   Buffer payload;
   uint32_t payload_offset = 0;
 };
+
+using BatchItems = std::vector<BatchItem, FreeListAllocator<BatchItem>>;
 
 }  // namespace cleat

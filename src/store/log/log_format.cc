@@ -116,7 +116,7 @@ void ConvertToEmptyBatch(std::span<char> block, uint64_t generation, uint64_t po
   std::memcpy(block.data(), &header, sizeof(header));
 }
 
-BatchEncoder::BatchEncoder(uint64_t generation, uint64_t position, std::vector<Buffer> parts,
+BatchEncoder::BatchEncoder(uint64_t generation, uint64_t position, Parts parts,
                            std::shared_ptr<SectorCrcTable> sector_crcs)
     : sector_crcs_(std::move(sector_crcs)), parts_(std::move(parts)) {
   uint64_t data_bytes = 0;
@@ -134,8 +134,7 @@ Buffer BatchEncoder::EncodeBlocks(uint64_t max_block_count) {
 }
 
 Buffer BatchEncoder::AllocateBlocks(uint64_t max_block_count) const {
-  const uint64_t block_count =
-      std::min<uint64_t>(max_block_count, header_.batch_block_count - header_.index_in_batch);
+  const uint64_t block_count = std::min(max_block_count, CountRemainingBlocks());
   // With few distinct sizes, the memory of a recent batch is reused while it is in the cache.
   const uint64_t allocated_count = block_count > 8 ? AlignUp(block_count, 8) : block_count;
   return Buffer::AllocateAligned(allocated_count * kBlockBytes).Slice(0, block_count * kBlockBytes);

@@ -2,6 +2,8 @@
 
 // The stored format of the log (docs/internals/storage.md).
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <cstdint>
 #include <memory>
@@ -115,11 +117,16 @@ void ConvertToEmptyBatch(std::span<char> block, uint64_t generation, uint64_t po
 // Splits the data of one batch into blocks, a few at a time.
 class BatchEncoder {
  public:
+  using Parts = absl::InlinedVector<Buffer, 5>;
+
   // Updates `sector_crcs`, which may be null if no recovery can see a torn write of the batch.
-  BatchEncoder(uint64_t generation, uint64_t position, std::vector<Buffer> parts,
+  BatchEncoder(uint64_t generation, uint64_t position, Parts parts,
                std::shared_ptr<SectorCrcTable> sector_crcs = nullptr);
 
-  bool IsDone() const { return header_.index_in_batch == header_.batch_block_count; }
+  uint64_t CountRemainingBlocks() const {
+    return header_.batch_block_count - header_.index_in_batch;
+  }
+  bool IsDone() const { return CountRemainingBlocks() == 0; }
   // Returns the position of the next block.
   uint64_t GetPosition() const { return header_.position; }
   Buffer EncodeBlocks(uint64_t max_block_count);
@@ -138,7 +145,7 @@ class BatchEncoder {
 
   std::shared_ptr<SectorCrcTable> sector_crcs_;
   LogBlockHeader header_;
-  std::vector<Buffer> parts_;
+  Parts parts_;
   size_t part_index_ = 0;
   size_t part_offset_ = 0;
 };

@@ -82,7 +82,7 @@ Task<bool> LogReclaimer::CopyForward() {
   // A step is up to three disk round trips in series.
   const uint64_t step_bytes =
       log_.IsWaitingForSpace() ? kUrgentBatchBytes : limits_.group_commit_bytes;
-  std::vector<BatchItem> candidates = ring_.SelectOldestEntries(step_bytes, max_batch_bytes);
+  BatchItems candidates = ring_.SelectOldestEntries(step_bytes, max_batch_bytes);
   if (candidates.empty()) co_return false;
   std::vector<Task<Result<Buffer>>> reads;
   reads.reserve(candidates.size());
@@ -91,7 +91,7 @@ Task<bool> LogReclaimer::CopyForward() {
   }
   for (const Task<Result<Buffer>>& read : reads) co_await read.WaitUntilDone();
 
-  std::vector<BatchItem> items;
+  BatchItems items;
   uint64_t entry_bytes = 0;
   for (size_t index = 0; index < candidates.size(); ++index) {
     const std::shared_ptr<LogEntry>& entry = candidates[index].entry;

@@ -144,7 +144,8 @@ class LogMerger {
     for (auto& [record, entry] : records) {
       const auto owner = replicas.find(record.image_id);
       if (owner == replicas.end() || record.header.seq <= owner->second.checkpoint.seq) continue;
-      entry.descriptor = EncodeDescriptor(RecordDescriptor{owner->second.image_id, record.header});
+      entry.descriptor =
+          ViewBytes(EncodeDescriptor(RecordDescriptor{owner->second.image_id, record.header}));
       entries_.push_back(std::move(entry));
     }
     return {};
@@ -176,7 +177,7 @@ class LogMerger {
     for (const Task<Result<Buffer>>& read : reads) co_await read.WaitUntilDone();
     const BatchHeader header{superblock_.durable_position, static_cast<uint32_t>(directory.size()),
                              ComputeCrc32c(directory)};
-    std::vector<Buffer> parts = {Buffer::CopyFrom(ViewBytes(header)), Buffer::CopyFrom(directory)};
+    BatchEncoder::Parts parts = {Buffer::CopyFrom(ViewBytes(header)), Buffer::CopyFrom(directory)};
     for (Task<Result<Buffer>>& read : reads) {
       CLEAT_CO_ASSIGN_OR_RETURN(parts.emplace_back(), read.TakeResult());
     }

@@ -15,8 +15,10 @@ ByteRange GetDiscardedBlocks(const Extent& extent) {
                                AlignDown(extent.range.end(), kBlockBytes));
 }
 
-std::vector<ByteRange> FindGaps(ByteRange range, const std::vector<Extent>& extents) {
-  std::vector<ByteRange> gaps;
+using Gaps = absl::InlinedVector<ByteRange, 2>;
+
+Gaps FindGaps(ByteRange range, const Extents& extents) {
+  Gaps gaps;
   uint64_t offset = range.offset;
   for (const Extent& extent : extents) {
     if (extent.range.offset > offset) gaps.push_back({offset, extent.range.offset - offset});
@@ -24,6 +26,15 @@ std::vector<ByteRange> FindGaps(ByteRange range, const std::vector<Extent>& exte
   }
   if (offset < range.end()) gaps.push_back({offset, range.end() - offset});
   return gaps;
+}
+
+// Returns nothing unless the bytes of `extent` are cached and intact.
+Buffer FindCachedBytes(const Extent& extent) {
+  const LogEntry* entry = extent.record->entry.get();
+  if (entry == nullptr || entry->IsDamaged() || entry->GetCachedPayload().empty()) return {};
+  const ByteRange range = extent.GetPayloadRange();
+  if (!entry->IsCacheIntact(range)) return {};
+  return entry->GetCachedPayload().Slice(range.offset, range.length);
 }
 
 // Copies `parts` of the result of `read`, which starts at the first of them, into `whole`.
@@ -74,9 +85,10 @@ Task<Result<VerifiedBytes>> ChunkView::Read(ByteRange range) const {
 
 Task<Result<VerifiedBytes>> ChunkView::ReadPieces(ByteRange range) const {
   VerifiedBytes whole{Buffer::Allocate(range.length)};
+  const uint64_t piece_bytes = GetMaxRunBytes();
   std::vector<ByteRange> pieces;
   for (uint64_t offset = range.offset; offset < range.end(); offset = pieces.back().end()) {
-    pieces.push_back(range.Intersect({AlignDown(offset, kMaxRunBytes), kMaxRunBytes}));
+    pieces.push_back(range.Intersect({AlignDown(offset, piece_bytes), piece_bytes}));
   }
   TaskWindow reads;
   for (const ByteRange& piece : pieces) {
@@ -97,13 +109,19 @@ Task<> ChunkView::AddRead(TaskWindow& window, uint64_t length, Task<Status> read
 }
 
 Task<Result<VerifiedBytes>> ChunkView::ReadPiece(ByteRange range) const {
-  std::vector<Extent> extents = overlay_.FindAll(range);
+  Extents extents = overlay_.FindAll(range);
   if (extents.empty()) return ReadImageBytes(range);
   if (extents.front().range == range) return ReadExtent(extents.front());
   return ComposeExtents(range, std::move(extents));
 }
 
 Task<Result<VerifiedBytes>> ChunkView::ReadImageBytes(ByteRange range) const {
+  const bool is_direct =
+      flow_.work_class == WorkClass::kForeground && range == WidenToBlocks(range);
+  return is_direct ? image_.Read(range) : ScheduleImageRead(range);
+}
+
+Task<Result<VerifiedBytes>> ChunkView::ScheduleImageRead(ByteRange range) const {
   const ByteRange blocks = WidenToBlocks(range);
   const bool needs_permit =
       (flow_.work_class == WorkClass::kBacklog || flow_.work_class == WorkClass::kRepair) &&
@@ -125,8 +143,7 @@ Task<Result<VerifiedBytes>> ChunkView::ReadImageBytes(ByteRange range) const {
 Task<Result<VerifiedBytes>> ChunkView::ReadExtent(const Extent& extent) const {
   const ByteRange range = extent.range;
   if (extent.IsDiscard()) co_return VerifiedBytes{AllocateZeros(range.length)};
-  const ByteRange payload_range{range.offset - extent.record->header.range.offset, range.length};
-  Task<Result<Buffer>> task = extent.record->ReadPayload(log_, payload_range);
+  Task<Result<Buffer>> task = extent.record->ReadPayload(log_, extent.GetPayloadRange());
   if (flow_.work_class == WorkClass::kBacklog)
     task = image_.GetScheduler().TrackRead(std::move(task));
   Result<Buffer> payload = co_await task;
@@ -137,9 +154,8 @@ Task<Result<VerifiedBytes>> ChunkView::ReadExtent(const Extent& extent) const {
   co_return VerifiedBytes{*std::move(payload)};
 }
 
-Task<Result<VerifiedBytes>> ChunkView::ComposeExtents(ByteRange range,
-                                                      std::vector<Extent> extents) const {
-  const std::vector<ByteRange> gaps = FindGaps(range, extents);
+Task<Result<VerifiedBytes>> ChunkView::ComposeExtents(ByteRange range, Extents extents) const {
+  const Gaps gaps = FindGaps(range, extents);
   VerifiedBytes whole{Buffer::AllocateAligned(range.length)};
   TaskWindow reads;
   if (!gaps.empty()) {
@@ -148,7 +164,12 @@ Task<Result<VerifiedBytes>> ChunkView::ComposeExtents(ByteRange range,
   }
   size_t extent_count = 0;
   for (const Extent& extent : extents) {
-    reads.Add(CopyParts(ReadExtent(extent), {&extent.range, 1}, range.offset, whole));
+    if (const Buffer cached = FindCachedBytes(extent); !cached.empty()) {
+      std::memcpy(whole.bytes.data() + (extent.range.offset - range.offset), cached.data(),
+                  cached.size());
+    } else {
+      reads.Add(CopyParts(ReadExtent(extent), {&extent.range, 1}, range.offset, whole));
+    }
     if (++extent_count % kItemsPerSlice != 0) continue;
     co_await WaitForSlice();
     co_await reads.WaitUntilBelow(kItemsPerSlice);
@@ -164,7 +185,7 @@ std::optional<OverlayRun> ChunkView::FindOverlayRun(uint64_t offset) const {
   if (const ByteRange hole = GetDiscardedBlocks(*extent); hole.Overlaps({begin, kBlockBytes})) {
     return OverlayRun{{ByteRange::FromBounds(begin, hole.end()), extent->GetSeq()}};
   }
-  const uint64_t limit = std::min(begin + kMaxRunBytes, GetTableSpan(begin).end());
+  const uint64_t limit = std::min(begin + GetMaxRunBytes(), GetTableSpan(begin).end());
   uint64_t covered_end = begin;
   for (; extent != nullptr && extent->range.offset <= covered_end && covered_end < limit;
        extent = overlay_.FindNext(covered_end)) {
@@ -198,9 +219,15 @@ std::optional<ChecksummedBlocks> ChunkView::FindChecksummedBlocks(ByteRange rang
       return std::nullopt;
     }
     blocks.buffers.push_back(payload.Slice(payload_offset, length));
-    std::copy_n(record.entry->GetBlockCrcs().begin() + payload_offset / kBlockBytes,
-                length / kBlockBytes, std::back_inserter(blocks.crcs));
-    offset += length;
+    const BlockCrcs& known_checksums = record.entry->GetImageChecksums();
+    for (size_t index = payload_offset / kBlockBytes; index * kBlockBytes < payload_offset + length;
+         ++index, offset += kBlockBytes) {
+      blocks.checksums.push_back(
+          known_checksums.empty()
+              ? BlockChecksum::Compute(payload.view().substr(index * kBlockBytes, kBlockBytes),
+                                       record.entry->GetBlockCrcs()[index], offset)
+              : BlockChecksum{known_checksums[index], /*has_hash=*/true});
+    }
   }
   return blocks;
 }
@@ -212,7 +239,7 @@ Task<std::optional<ExpectedChecksum>> ChunkView::FindExpectedChecksum(uint64_t o
 
 Task<Result<BlockFragments>> ChunkView::ReadFragments(uint64_t offset) const {
   const ByteRange block{offset, kBlockBytes};
-  const std::vector<Extent> extents = overlay_.FindAll(block);
+  const Extents extents = overlay_.FindAll(block);
   BlockFragments fragments{.offset = offset, .base = {.seq = 0}};
   if (!FindGaps(block, extents).empty()) {
     CLEAT_CO_ASSIGN_OR_RETURN(fragments, co_await image_.ReadFragments(offset));
@@ -266,7 +293,7 @@ Task<Result<ChunkView::Scan>> ChunkView::ScanRuns(ByteRange range, std::optional
     }
     if (!changed_after || run.seq > *changed_after) {
       if (run.has_data) {
-        run.range.length = std::min({run.range.length, kMaxRunBytes, remaining_bytes});
+        run.range.length = std::min({run.range.length, GetMaxRunBytes(), remaining_bytes});
         read_bytes += run.range.length;
       }
       scan.runs.push_back(run);

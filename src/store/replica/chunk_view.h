@@ -69,14 +69,18 @@ class ChunkView {
                               const TableSpanSet* written_spans = nullptr) const;
 
  private:
+  uint64_t GetMaxRunBytes() const {
+    return image_.GetScheduler().LimitOperationBytes(kMaxRunBytes);
+  }
   Task<> WaitForSlice() const;
   // Returns the start of `run`. It is an unchanged hole if its spans will not be mapped.
   BlockRun ClipToSpans(BlockRun run, const TableSpanSet& written_spans) const;
   Task<Result<VerifiedBytes>> ReadPiece(ByteRange range) const;
   Task<Result<VerifiedBytes>> ReadPieces(ByteRange range) const;
   Task<Result<VerifiedBytes>> ReadImageBytes(ByteRange range) const;
+  Task<Result<VerifiedBytes>> ScheduleImageRead(ByteRange range) const;
   Task<Result<VerifiedBytes>> ReadExtent(const Extent& extent) const;
-  Task<Result<VerifiedBytes>> ComposeExtents(ByteRange range, std::vector<Extent> extents) const;
+  Task<Result<VerifiedBytes>> ComposeExtents(ByteRange range, Extents extents) const;
 
   Image& image_;
   const Seq image_seq_;

@@ -249,8 +249,12 @@ bool ReplicaMetadata::IsLive(Epoch epoch, Seq seq) const {
 
 size_t CountEncodedBytes(const RequestTable& table) { return EncodeRequestTable(table).size(); }
 
-std::string EncodeDescriptor(const RecordDescriptor& record) {
-  return EncodeStruct(DescriptorType::kRecord, record);
+std::array<char, sizeof(uint32_t) + sizeof(RecordDescriptor)> EncodeDescriptor(
+    const RecordDescriptor& record) {
+  std::array<char, sizeof(DescriptorType) + sizeof(record)> bytes;
+  std::ranges::copy(ViewBytes(record),
+                    std::ranges::copy(ViewBytes(DescriptorType::kRecord), bytes.begin()).out);
+  return bytes;
 }
 
 std::string EncodeDescriptor(const ReplicaMetadata& metadata) {

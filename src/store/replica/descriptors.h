@@ -3,6 +3,7 @@
 // The descriptors of log entries (docs/internals/storage.md).
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -76,7 +77,8 @@ using Descriptor = std::variant<RecordDescriptor, ReplicaMetadata, DeletionDescr
 // What `table` takes in a metadata entry.
 size_t CountEncodedBytes(const RequestTable& table);
 
-std::string EncodeDescriptor(const RecordDescriptor& record);
+std::array<char, sizeof(uint32_t) + sizeof(RecordDescriptor)> EncodeDescriptor(
+    const RecordDescriptor& record);
 std::string EncodeDescriptor(const ReplicaMetadata& metadata);
 std::string EncodeDescriptor(const DeletionDescriptor& deletion);
 std::string EncodeDescriptor(const AssignmentDescriptor& assignment);

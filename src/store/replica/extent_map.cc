@@ -65,13 +65,18 @@ void ExtentMap::Erase(const LoggedRecord& record) {
   }
 }
 
+void ExtentMap::EraseFirst(size_t extent_count) {
+  const auto count = static_cast<ptrdiff_t>(std::min(extent_count, extents_.size()));
+  extents_.erase(extents_.begin(), std::next(extents_.begin(), count));
+}
+
 const Extent* ExtentMap::FindNext(uint64_t offset) const {
   const auto next = extents_.upper_bound(offset);
   return next == extents_.end() ? nullptr : &next->second;
 }
 
-std::vector<Extent> ExtentMap::FindAll(ByteRange range) const {
-  std::vector<Extent> found;
+Extents ExtentMap::FindAll(ByteRange range) const {
+  Extents found;
   for (auto next = extents_.upper_bound(range.offset);
        next != extents_.end() && next->second.range.Overlaps(range); ++next) {
     found.push_back({next->second.range.Intersect(range), next->second.record});

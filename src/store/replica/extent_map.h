@@ -4,7 +4,6 @@
 
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "base/tuning.h"
 #include "replication/record.h"
@@ -23,8 +22,13 @@ struct Extent {
   std::shared_ptr<const LoggedRecord> record;
 
   Seq GetSeq() const { return record->header.seq; }
+  ByteRange GetPayloadRange() const {
+    return {range.offset - record->header.range.offset, range.length};
+  }
   bool IsDiscard() const { return record->header.type == RecordType::kDiscard; }
 };
+
+using Extents = absl::InlinedVector<Extent, 3>;
 
 // For each byte, the record with the highest seq among those inserted that covers it.
 class ExtentMap {
@@ -36,15 +40,20 @@ class ExtentMap {
   // Removes what is left of `record`. The extents that it replaced do not return.
   void Erase(const LoggedRecord& record);
 
+  // Removes the first `extent_count` extents, or all.
+  void EraseFirst(size_t extent_count);
   // Returns the first extent that ends after `offset`, or null. Valid until the map changes.
   const Extent* FindNext(uint64_t offset) const;
   // Returns the extents that overlap `range`, in order and clipped to it.
-  std::vector<Extent> FindAll(ByteRange range) const;
+  Extents FindAll(ByteRange range) const;
   // Calls PrefetchRecords for the first extents that end after `offset`.
   void PrefetchAfter(uint64_t offset) const;
 
  private:
-  absl::btree_map<uint64_t, Extent> extents_;  // Disjoint, by end offset.
+  // Disjoint, by end offset.
+  absl::btree_map<uint64_t, Extent, std::less<uint64_t>,
+                  FreeListAllocator<std::pair<const uint64_t, Extent>>>
+      extents_;
 };
 
 }  // namespace cleat

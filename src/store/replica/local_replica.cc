@@ -86,16 +86,20 @@ void LocalReplica::RefreshState() {
   state_.stable_epoch = durable.stable_epoch;
   state_.image_valid_at = durable.image_valid_at;
   state_.floor = durable.floor;
-  state_.contiguous_seq = records_.GetContiguousSeq();
   state_.allocated_bytes = durable.image.allocated_bytes;
   state_.copy.reset();
   if (durable.copy_target) state_.copy = {durable.copy_target->seq, durable.copy_offset};
-  CLEAT_CHECK(state_.contiguous_seq >= durable.GetBaseSeq());
-  checkpointer_.UpdateSchedule();
   metadata_.UpdateCharge();
   transfer_.UpdateCopyGrowth();
-  spiller_.ScheduleSpill();
+  RefreshPrefix();
+  CLEAT_CHECK(state_.contiguous_seq >= durable.GetBaseSeq());
   reclaimer_.ScheduleFreeing();
+}
+
+void LocalReplica::RefreshPrefix() {
+  state_.contiguous_seq = records_.GetContiguousSeq();
+  checkpointer_.UpdateSchedule();
+  spiller_.ScheduleSpill();
 }
 
 void LocalReplica::HandleSavedMetadata(bool has_new_log) {

@@ -50,6 +50,7 @@ class LocalReplica final : public StoredReplica, public ReplicaOwner {
 
  private:
   void RefreshState() override;
+  void RefreshPrefix() override;
   void HandleSavedMetadata(bool has_new_log) override;
 
   ReplicaParts GetParts() { return {context_, *this, metadata_, records_, damage_, image_}; }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <memory>
 #include <vector>
@@ -13,6 +11,8 @@
 #include "store/replica/descriptors.h"
 
 namespace cleat {
+
+struct PendingAppend;
 
 // A record that is stored either in the log, as `entry`, or in `overflow_file`.
 struct LoggedRecord {
@@ -37,18 +37,15 @@ struct LoggedRecord {
   RecordHeader header;
   std::shared_ptr<LogEntry> entry;
   bool is_durable = false;
-  bool is_unstable = false;                         // Counted in RecordIndex's `unstable_bytes`.
-  bool has_failed_read = false;                     // In the last ReadRecord.
-  absl::InlinedVector<Promise<Status>, 1> waiters;  // The callers of Append.
+  bool is_unstable = false;          // Counted in RecordIndex's `unstable_bytes`.
+  bool has_failed_read = false;      // In the last ReadRecord.
+  PendingAppend* pending = nullptr;  // Until its append completes.
   std::shared_ptr<OverflowFile> overflow_file;
   uint64_t overflow_offset = 0;  // The file offset of the payload.
 };
 
 // Takes the payload and the checksums out of `record`.
-inline std::shared_ptr<LogEntry> MakeRecordEntry(uint64_t image_id, Record& record) {
-  return std::make_shared<LogEntry>(EncodeDescriptor(RecordDescriptor{image_id, record.header}),
-                                    std::move(record.payload), std::move(record.block_crcs));
-}
+std::shared_ptr<LogEntry> MakeRecordEntry(uint64_t image_id, Record& record);
 
 inline std::vector<LoggedRecord> ListOverflowRecords(const std::shared_ptr<OverflowFile>& file) {
   std::vector<LoggedRecord> records;

@@ -18,6 +18,8 @@ class ReplicaOwner : public std::enable_shared_from_this<ReplicaOwner> {
   // Call when the durable metadata or the gap-free prefix has changed. It also starts the
   // background work that has become due.
   virtual void RefreshState() = 0;
+  // As RefreshState, when only the gap-free prefix may have changed.
+  virtual void RefreshPrefix() = 0;
   // New metadata is durable. `has_new_log`: other records may be live now.
   virtual void HandleSavedMetadata(bool has_new_log) = 0;
 

@@ -44,9 +44,12 @@ class OutOfOrderTest : public ScenarioTest {
 TEST_F(OutOfOrderTest, SmallWritesPassBulkWriteHeldAtEveryDrive) {
   const std::vector<Node*> nodes = FindMembers();
   for (Node* node : nodes) {
-    node->machine.GetDrive().SetFilter([](const DiskOperation& operation) {
-      return operation.type == DiskOperationType::kWrite && operation.range.length >= kBulkBytes;
-    });
+    node->machine.GetDrive().SetFilter(
+        [is_holding = false](const DiskOperation& operation) mutable {
+          // The first of the bulk record's log writes.
+          return operation.type == DiskOperationType::kWrite &&
+                 operation.range.length > kMaxSmallPayloadBytes && !std::exchange(is_holding, true);
+        });
   }
   CheckSmallWritesPassBulkWrite([&] {
     for (Node* node : nodes) {

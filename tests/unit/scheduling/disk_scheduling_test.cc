@@ -1,4 +1,4 @@
-// DiskWindow and DiskQueue against a model of a disk, in virtual time.
+// The scheduling of background I/O against a model of a disk, in virtual time.
 
 #include <gtest/gtest.h>
 
@@ -6,8 +6,10 @@
 #include <map>
 #include <vector>
 
+#include "scheduling/checkpoint_pacer.h"
 #include "scheduling/disk_queue.h"
 #include "scheduling/disk_window.h"
+#include "scheduling/flood_detector.h"
 
 namespace cleat {
 namespace {
@@ -95,20 +97,51 @@ TEST(DiskQueueTest, FlowsShareByWeight) {
   EXPECT_EQ(counts, (std::vector<int64_t>{100, 100, 100, 100 * kAdmittedWorkWeight}));
 }
 
-TEST(DiskQueueTest, PacedCheckpointsSaveLittleCredit) {
-  DiskQueue<int> queue;
-  const auto count_ready_entries = [&] {
-    int count = 0;
-    for (; queue.HasReadyEntry(); queue.Pop()) ++count;
-    return count;
-  };
-  queue.PaceCheckpoints(kGiB);
-  for (int count = 0; count < 100; ++count) queue.Push({WorkClass::kCheckpoint}, {kPageCost});
-  EXPECT_EQ(count_ready_entries(), 4);
-  queue.PaceCheckpoints(kPageCost);
-  EXPECT_EQ(count_ready_entries(), 1);
-  queue.PaceCheckpoints(std::nullopt);
-  EXPECT_EQ(count_ready_entries(), 95);
+class CheckpointPacerTest : public testing::Test {
+ protected:
+  // Returns the number of pages that may start within `duration`.
+  int StartPagesFor(Duration duration) {
+    int page_count = 0;
+    for (const Instant end = now_ + duration; now_ < end; now_ += 100us) {
+      for (; pacer_.GetDelay(now_) == 0s; pacer_.Charge(kPageCost)) ++page_count;
+    }
+    return page_count;
+  }
+
+  CheckpointPacer pacer_;
+  Instant now_;
+};
+
+TEST_F(CheckpointPacerTest, SpreadsBurstsOfCreditEvenly) {
+  int page_count = 0;
+  for (int step = 0; step < 400; ++step) {
+    if (step % 5 == 0) pacer_.AddCredit(100 * kPageCost, now_);
+    const int step_page_count = StartPagesFor(5ms);
+    if (step >= 50) EXPECT_NEAR(step_page_count, 20, 6) << step;
+    page_count += step_page_count;
+  }
+  EXPECT_NEAR(page_count + StartPagesFor(1s), 8000, 2);
+}
+
+TEST_F(CheckpointPacerTest, SavesLittleUnusedCredit) {
+  for (int step = 0; step < 1000; ++step) pacer_.AddCredit(kPageCost, now_ += 1ms);
+  EXPECT_LE(StartPagesFor(100us), 7);
+  pacer_.AddCredit(kGiB, now_);
+  std::ignore = pacer_.GetDelay(now_ += 10ms);
+  now_ += 1s;
+  EXPECT_EQ(StartPagesFor(1s), 1);
+}
+
+TEST(FloodDetectorTest, FindsOnlyLastingBacklogs) {
+  FloodDetector detector;
+  Instant now;
+  for (int step = 0; step <= 100; ++step) {
+    detector.RecordBacklogWrite(VolumeId{1}, now += 10ms);
+    if (step % 4 == 0) detector.RecordBacklogWrite(VolumeId{2}, now);
+    EXPECT_EQ(detector.IsFlooding(VolumeId{1}, now), step >= 20) << step;
+    EXPECT_FALSE(detector.IsFlooding(VolumeId{2}, now)) << step;
+  }
+  EXPECT_FALSE(detector.IsFlooding(VolumeId{1}, now + 30ms));
 }
 
 }  // namespace

@@ -60,6 +60,72 @@ class PacingTest : public StoreFixture {
   Record record_ = MakeWrite(1, 0, std::string(kPageBytes, '\0'));
 };
 
+// Commits beside bulk writes to their chunk, on a disk that serves one operation at a time at 1
+// GB/s.
+class CommitLatencyTest : public PacingTest {
+ protected:
+  struct Measurement {
+    std::vector<Duration> commit_latencies;  // Sorted.
+    uint64_t bulk_mib = 0;
+    uint64_t max_image_mib_per_period = 0;  // Of 100 ms.
+    uint64_t max_log_used_bytes = 0;
+  };
+
+  CommitLatencyTest() {
+    StartReplicas(1);
+    store_.GetDrive().GetOptions() = {.latency = {.usual = {100us, 100us}},
+                                      .transfer_time_per_kib = {},
+                                      .service_time_per_operation = 20us,
+                                      .service_time_per_kib = 1us};
+  }
+
+  // Runs for 4 s. One of four bulk writes of 1 MiB may start after each `commits_per_bulk_write`.
+  Measurement MeasureCommits(size_t commits_per_bulk_write) {
+    constexpr Duration kCommitInterval = 1ms;
+    Measurement result;
+    std::array<Task<Status>, 4> bulk_writes;
+    uint64_t image_bytes = 0;
+    for (size_t index = 0; index < 4000; ++index) {
+      const auto bulk_write = std::ranges::find(bulk_writes, false, &Task<Status>::IsRunning);
+      if (index % commits_per_bulk_write == 0 && index > 0 && bulk_write != bulk_writes.end()) {
+        bulk_.header.seq = ++last_seqs_[0];
+        bulk_.header.range.offset = kGiB + result.bulk_mib++ % 128 * kMiB;
+        *bulk_write = replicas_[0]->GetRecordLog().Append(bulk_);
+      }
+      const Duration start_time = simulation_.GetTime();
+      EXPECT_OK(Await(AppendPage(0, WorkClass::kForeground)));
+      const Duration latency = simulation_.GetTime() - start_time;
+      result.commit_latencies.push_back(latency);
+      simulation_.RunFor(std::max(kCommitInterval - latency, 0ns));
+      const StoreStats stats = store_->GetStats();
+      result.max_log_used_bytes = std::max(result.max_log_used_bytes, stats.log_used_bytes);
+      if (index % 100 != 0) continue;
+      result.max_image_mib_per_period = std::max(result.max_image_mib_per_period,
+                                                 (stats.image_bytes_written - image_bytes) / kMiB);
+      image_bytes = stats.image_bytes_written;
+    }
+    std::ranges::sort(result.commit_latencies);
+    return result;
+  }
+
+  Record bulk_ = MakeWrite(1, 0, std::string(kMiB, '\0'));
+};
+
+TEST_F(CommitLatencyTest, CheckpointsOfSteadyBulkLoadHaveNoBursts) {
+  const Measurement result = MeasureCommits(/*commits_per_bulk_write=*/25);
+  EXPECT_EQ(result.bulk_mib, 159);
+  EXPECT_LT(result.commit_latencies.back() / 1us, 750);
+  EXPECT_LE(result.max_image_mib_per_period, 16);  // The log takes 5.6 MiB.
+  EXPECT_LT(result.max_log_used_bytes, store_.GetOptions().cache_bytes);
+}
+
+TEST_F(CommitLatencyTest, UnlimitedBulkWriterIsSlowedBeforeCommits) {
+  const Measurement result = MeasureCommits(/*commits_per_bulk_write=*/1);
+  EXPECT_GT(result.bulk_mib, 900);
+  EXPECT_LT(result.commit_latencies[result.commit_latencies.size() * 99 / 100] / 1us, 1000);
+  EXPECT_LT(result.max_log_used_bytes, store_.GetOptions().cache_bytes);
+}
+
 TEST_F(PacingTest, ForegroundWritesKeepUpOnSlowDisk) {
   ExpectToKeepUpOnSlowDisk(WorkClass::kForeground);
 }
