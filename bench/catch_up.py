@@ -13,7 +13,7 @@ from pathlib import Path
 
 from suite.cleat_cluster import (CleatCluster, add_cluster_arguments, run_temporary_cluster,
                                  wait_for_phase)
-from suite.cleat_faults import set_disk_latency
+from suite.cleat_faults import set_latency
 from suite.processes import finish_command, run_command, start_command, wait_until
 
 TIMEOUT_S = 300
@@ -57,7 +57,7 @@ def measure_catch_up(cluster: CleatCluster, arguments: argparse.Namespace, workl
         if not arguments.miss_prefill:
             cluster.stop_node(lagging, signal.SIGKILL)
         if arguments.slow_disk:
-            set_disk_latency(cluster, lagging, arguments.slow_disk)
+            set_latency(cluster, lagging, "disk_latency", arguments.slow_disk)
         lag_end_time = time.monotonic() + arguments.lag_s
         if not arguments.slow_disk:
             time.sleep(arguments.lag_s)

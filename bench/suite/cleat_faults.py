@@ -53,12 +53,12 @@ def restart_node(cluster: CleatCluster, name: str) -> None:
     cluster.wait_until_healthy()
 
 
-def set_disk_latency(cluster: CleatCluster, name: str, latency: str) -> None:
-    """Takes effect at the node's next start."""
+def set_latency(cluster: CleatCluster, name: str, key: str, latency: str) -> None:
+    """Takes effect at the node's next start or SIGUSR2."""
     path = Path(cluster.get_node(name)["config"])
-    text, count = re.subn(r'\bdisk_latency = ".*"', f'disk_latency = "{latency}"', path.read_text())
+    text, count = re.subn(rf'\b{key} = ".*"', f'{key} = "{latency}"', path.read_text())
     if count != 1:
-        raise BenchmarkError(f"{path} has {count} disk_latency keys; expected 1")
+        raise BenchmarkError(f"{path} has {count} {key} keys; expected 1")
     path.write_text(text)
 
 
@@ -67,7 +67,7 @@ def slow_down_disk(cluster: CleatCluster, name: str) -> Iterator[None]:
     nodes = cluster.list_chunkservers()
     path = Path(nodes.pop(name)["config"])
     original = path.read_text()
-    set_disk_latency(cluster, name, "50ms")
+    set_latency(cluster, name, "disk_latency", "50ms")
     try:
         restart_node(cluster, name)
         # A restart hands a node's primaries over. This one gives the slow node primaries again.

@@ -2,6 +2,7 @@
 
 import os
 import re
+import signal
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -10,7 +11,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from .cleat_cluster import CleatCluster
-from .cleat_faults import pause_processes
+from .cleat_faults import pause_processes, set_latency
 from .processes import run_command, start_command
 
 # T11 applies from this long after a machine has become slow.
@@ -27,6 +28,13 @@ class Disturbance:
     settle_s: float = 0
     # Runs before the measured load.
     prepare: Callable[[CleatCluster, str], None] = lambda cluster, name: None
+
+
+@contextmanager
+def inject_latency(cluster: CleatCluster, name: str, key: str, latency_ms: int) -> Iterator[None]:
+    set_latency(cluster, name, key, f"{latency_ms}ms")
+    os.kill(cluster.get_node(name)["pid"], signal.SIGUSR2)
+    yield
 
 
 @contextmanager
@@ -79,6 +87,10 @@ def pause_periodically(cluster: CleatCluster, name: str, pause_s: float,
 
 DISTURBANCES = {
     "none": Disturbance(lambda cluster, name: nullcontext()),
+    **{f"{device}-{latency_ms}ms": Disturbance(
+        partial(inject_latency, key=f"{device}_latency", latency_ms=latency_ms), DETECTION_TIME_S)
+       for device, latency_ms in (("disk", 2), ("disk", 20), ("disk", 200), ("network", 2),
+                                  ("network", 50))},
     "loss": Disturbance(partial(drop_packets, loss_percent=2), DETECTION_TIME_S),
     "cpu": Disturbance(partial(compete_for_cpu, competitor_count=2), DETECTION_TIME_S),
     # As under a CPU quota that is exhausted in each period.

@@ -87,6 +87,14 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.node }} is in state {{ $labels.fault }}"
           action: "Run `cleat status`, and see Failures in the runbook."
+      - alert: CleatNodeSlow
+        # CleatDiskFault reports a slow disk.
+        expr: max without (instance) (cleat_node_slow{cause!="disk"}) == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Chunkserver {{ $labels.node }} is slow because of its {{ $labels.cause }}"
+          action: "Run `cleat status`, and see Failures in the runbook."
       - alert: CleatDiskOutOfService
         expr: cleat_disk_in_service == 0
         for: 5m

@@ -103,6 +103,19 @@ tests:
               action: "Start it, or run `cleat node remove` if it is lost."
   - interval: 1m
     input_series:
+      - series: cleat_node_slow{node="s1",cause="network"}
+        values: 0x9 1x99
+    alert_rule_test:
+      - {alertname: CleatNodeSlow, eval_time: 9m, exp_alerts: []}
+      - alertname: CleatNodeSlow
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: s1, cause: network}
+            exp_annotations:
+              summary: "Chunkserver s1 is slow because of its network"
+              action: "Run `cleat status`, and see Failures in the runbook."
+  - interval: 1m
+    input_series:
       - series: cleat_node_disk_fault{node="s1",fault="slow"}
         values: 0x9 1x99
     alert_rule_test:

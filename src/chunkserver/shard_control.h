@@ -16,6 +16,7 @@
 #include "io/network.h"
 #include "replication/copy_rounds.h"
 #include "replication/witness.h"
+#include "rpc/latency_report.pb.h"
 #include "rpc/volume_limits.h"
 #include "store/store.h"
 
@@ -98,6 +99,7 @@ struct AssignmentUpdate {
   std::vector<ReplicaId> lost_replicas;       // The lost members of ShardReport::damaged_chunks.
   std::vector<ReplicaId> detached_replicas;   // Those of them whose disk may return.
   std::vector<WitnessResponse> witness_responses;
+  std::vector<Member> peers;  // See LatencySampler::SetPeers.
 };
 
 enum class PrimaryPhase : uint8_t {
@@ -153,6 +155,7 @@ struct ShardReport {
   std::vector<CopyReport> copies;
   std::vector<ChunkId> damaged_chunks;  // Their assigned replicas have known damage.
   StoreStats store;
+  proto::LatencyReport latencies;         // Since the previous report.
   bool has_unconfirmed_replicas = false;  // See LogTrust.
   bool is_low_on_space = false;
 };

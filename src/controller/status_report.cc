@@ -7,6 +7,7 @@
 #include "controller/metadata/cluster_history.h"
 #include "controller/nodes/disk_history.h"
 #include "controller/nodes/heartbeat_service.h"
+#include "controller/nodes/slow_node_detector.h"
 #include "controller/nodes/startup_relay_service.h"
 #include "controller/placement/chunk_rules.h"
 #include "controller/placement/placement.h"
@@ -237,10 +238,8 @@ std::string DescribeFault(const LeaderContext& context, const NodeState& node, s
                        stats.available_bytes() / kMiB);
   }
   if (node.is_slow) {
-    return fmt::format(
-        "has a slow disk ({} ms per log write) and gives up its primaries; drain it and examine "
-        "the disk",
-        stats.log_write_latency_us() / 1000);
+    return DescribeSlowness(node.slowness) +
+           " and gives up its primaries; correct that, or drain the node";
   }
   for (const NodeId id : node.session.withdrawn_from) {
     if (const NodeState& peer = *context.state.FindNode(id);

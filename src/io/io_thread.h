@@ -9,6 +9,7 @@
 
 #include "base/tuning.h"
 #include "io/disk.h"
+#include "io/latency_changes.h"
 #include "io/runtime.h"
 
 namespace cleat {
@@ -43,6 +44,8 @@ struct IoOptions {
   // to model other hardware in an experiment (journal/event-loop-waiting.md has its accuracy).
   Duration disk_latency{};
   Duration network_latency{};
+  // A change of the disk latency needs a `disk_latency` above zero.
+  std::shared_ptr<LatencyChanges> latency_changes = std::make_shared<LatencyChanges>();
   // Injected on top, for each disk write of 512 KiB or more: to measure head-of-line blocking.
   Duration bulk_write_latency{};
   // Whether the loop may spin instead of sleeping, which trades CPU for latency. Set it to false

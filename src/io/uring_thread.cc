@@ -70,10 +70,11 @@ Result<std::unique_ptr<Disk>> UringThread::OpenDisk(const std::filesystem::path&
     CLEAT_ASSIGN_OR_RETURN(copy_threads_,
                            CopyThreads::Start(*loop_, /*polling=*/GetPollTime(options_) > 0ns));
   }
-  return OpenEmulatedDisk(
-      *loop_, *copy_threads_, directory,
-      {.base = options_.disk_latency, .bulk_write = options_.bulk_write_latency},
-      options_.submits_directly);
+  return OpenEmulatedDisk(*loop_, *copy_threads_, directory,
+                          {.base = options_.disk_latency,
+                           .bulk_write = options_.bulk_write_latency,
+                           .changes = options_.latency_changes},
+                          options_.submits_directly);
 }
 
 void UringThread::PostSocket(EstablishedSocket socket) {

@@ -318,6 +318,7 @@ StoreStats LocalStore::GetStats() const {
           .queued_bytes = log_.GetQueuedBytes(),
           .log_write_latency = write_latency,
           .backlog_write_latency = write_latency + log_.GetBacklogTurnDelay(),
+          .current_write_latency = log_.GetCurrentWriteLatency(),
           .log_queue_delay = log_.GetQueueDelay(),
           .background_stall = disk_scheduler_.GetStall(),
           .log_bytes_written = log_.GetWrittenBytes(),

@@ -32,6 +32,8 @@ struct StoreStats {
   Duration log_write_latency{};
   // That latency, plus the wait of a batch of backlog records for its turn on the disk.
   Duration backlog_write_latency{};
+  // As `log_write_latency`, for the last write alone. Zero if the log is idle.
+  Duration current_write_latency{};
   Duration log_queue_delay{};   // Estimated wait of a new append, before its write begins.
   Duration background_stall{};  // See DiskScheduler::GetStall.
   uint64_t log_bytes_written = 0;

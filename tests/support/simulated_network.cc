@@ -240,6 +240,11 @@ void SimulatedNetwork::Transmit(Transmission transmission, bool in_order) {
   }
   const Duration now = scheduler_.GetTime();
   Duration arrival_time = now + options_.latency.DrawLatency(random);
+  for (const auto& [machine, latency] : options_.added_latencies) {
+    if (machine == sender.port->machine || machine == transmission.to->port->machine) {
+      arrival_time += latency.DrawLatency(random);
+    }
+  }
   if (in_order) {
     const auto size_kib = static_cast<int64_t>(byte_count / kKiB);
     arrival_time = sender.last_arrival_time = std::max(arrival_time, sender.last_arrival_time) +

@@ -17,6 +17,8 @@ namespace cleat {
 // The defaults lose nothing and keep each connection in order.
 struct NetworkOptions {
   LatencyModel latency = {.usual = {20us, 100us}};
+  // By machine, for each message to or from it. Ignored with Simulation::LimitCapacity.
+  std::map<std::string, LatencyModel> added_latencies;
   // Of each connection, or with Simulation::LimitCapacity initially of each link.
   Duration transfer_time_per_kib = 400ns;
   double loss_probability = 0;        // Without a disconnect hint.

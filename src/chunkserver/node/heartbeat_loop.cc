@@ -248,6 +248,7 @@ Instant HeartbeatLoop::FenceLease(uint64_t term) {
 Task<Status> HeartbeatLoop::UpdateShard(AssignmentUpdate update) {
   const uint64_t version = update.version;
   update.lease_expiry = lease_expiry_;
+  update.peers = peers_.ListMembers();
   // The replicas that it leaves behind are reported, and then deleted, without a delay.
   if (!update.unassigned.empty() || update.is_complete) RequestHeartbeat();
   CLEAT_CO_RETURN_IF_ERROR(co_await context_.shard.ApplyAssignment(std::move(update)));

@@ -91,6 +91,13 @@ Member PeerTable::MakeMember(ChunkId chunk, const ReplicaRecord& replica) const 
           peer.support_expiry};
 }
 
+std::vector<Member> PeerTable::ListMembers() const {
+  std::vector<Member> members;
+  members.reserve(peers_.size());
+  for (const auto& [id, peer] : peers_) members.push_back(MakeMember({}, {.node = id}));
+  return members;
+}
+
 void PeerTable::AddWithdrawals(proto::HeartbeatRequest& request) {
   for (auto& [id, peer] : peers_) {
     if (const std::optional<ReleaseRequest> pending = peer.support.GetRequestToRelay()) {

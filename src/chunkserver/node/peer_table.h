@@ -25,6 +25,8 @@ class PeerTable {
   void RemoveUnreferenced();
   // `replica.node` is this node or a peer.
   Member MakeMember(ChunkId chunk, const ReplicaRecord& replica) const;
+  // One for each peer, without a `replica_id`.
+  std::vector<Member> ListMembers() const;
 
   void AddWithdrawals(proto::HeartbeatRequest& request);
   // Takes an estimate of the controller's clock, on which all nodes schedule their pings. Those of

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/tuning.h"
 
@@ -66,6 +67,17 @@ auto TieState(const PrimaryReport& report) {
 
 }  // namespace
 
+double ReportBuilder::SmoothedRate::AddSample(uint64_t count, Instant now) {
+  const std::chrono::duration<double> elapsed = now - measured_at;
+  if (elapsed < kMinLoadSamplePeriod) return rate.value_or(0);
+  const double sample =
+      static_cast<double>(count - std::min(count, measured_count)) / elapsed.count();
+  rate = std::lerp(rate.value_or(sample), sample, kLoadSmoothingFactor);
+  measured_count = count;
+  measured_at = now;
+  return *rate;
+}
+
 Task<> ReportBuilder::Collect(bool is_periodic) {
   ShardHost& shard = context_.shard;
   if (is_periodic || shard.HasReportChanged()) Update(co_await shard.BuildReport());
@@ -89,6 +101,8 @@ void ReportBuilder::Update(ShardReport report) {
   damaged_chunks_ = std::move(report.damaged_chunks);
   damaged_chunks_.resize(std::min(damaged_chunks_.size(), kMaxReportedDamagedChunks));
   log_write_latency_ = report.store.log_write_latency;
+  log_bytes_written_ = report.store.log_bytes_written;
+  latency_report_.MergeFrom(report.latencies);
   is_low_on_space_ = report.is_low_on_space;
 
   absl::flat_hash_map<ChunkId, uint64_t> sizes;
@@ -112,7 +126,7 @@ void ReportBuilder::Update(ShardReport report) {
       EncodeWitnessRequest(primary, *periodic_stats_.add_witness_requests());
     }
     const ChunkId chunk = primary.chunk;
-    PrimaryState state{.measured_at = now};
+    PrimaryState state{.request_rate = {.measured_at = now}};
     if (const auto old = primaries_.find(chunk);
         old != primaries_.end() && old->second.report.epoch == primary.epoch) {
       state = std::move(old->second);
@@ -139,24 +153,16 @@ void ReportBuilder::MeasureLoad() {
   std::vector<std::pair<double, ChunkId>> loads;
   double total = 0;
   for (auto& [chunk, state] : primaries_) {
-    const std::chrono::duration<double> elapsed = now - state.measured_at;
-    if (elapsed < kMinLoadSamplePeriod) continue;
-    const uint64_t count =
-        state.report.request_count + state.report.request_bytes / kLoadBytesPerRequest;
-    const double sample =
-        static_cast<double>(count - std::min(count, state.measured_request_count)) /
-        elapsed.count();
-    const double previous = state.requests_per_second.value_or(sample);
-    const double rate = previous + kLoadSmoothingFactor * (sample - previous);
-    state.requests_per_second = rate;
-    state.measured_request_count = count;
-    state.measured_at = now;
+    const double rate = state.request_rate.AddSample(
+        state.report.request_count + state.report.request_bytes / kLoadBytesPerRequest, now);
     total += rate;
     if (rate >= kMinBusyRequestsPerSecond) loads.emplace_back(rate, chunk);
   }
   std::ranges::sort(loads, std::greater());
   loads.resize(std::min(loads.size(), kBusiestChunkCount));
   periodic_stats_.set_requests_per_second(static_cast<uint64_t>(total));
+  periodic_stats_.set_log_bytes_per_second(
+      static_cast<uint64_t>(log_byte_rate_.AddSample(log_bytes_written_, now)));
   periodic_stats_.clear_busiest_chunks();
   for (const auto& [rate, chunk] : loads) {
     proto::ChunkLoad& load = *periodic_stats_.add_busiest_chunks();
@@ -167,6 +173,7 @@ void ReportBuilder::MeasureLoad() {
 }
 
 void ReportBuilder::AddReport(proto::HeartbeatRequest& request) {
+  *request.mutable_latency_report() = std::exchange(latency_report_, {});
   if (request.report_kind() == proto::HeartbeatRequest::NONE) return;
   const bool is_complete = request.report_kind() == proto::HeartbeatRequest::COMPLETE;
   const auto add_primary = [&](const PrimaryState& state) {

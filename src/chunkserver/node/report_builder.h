@@ -22,13 +22,21 @@ class ReportBuilder {
   bool IsUnassigned(ChunkId chunk) const;
 
  private:
+  // The rate of a cumulative count.
+  struct SmoothedRate {
+    // Returns the rate per second, which is zero before the first sample.
+    double AddSample(uint64_t count, Instant now);
+
+    Instant measured_at;
+    uint64_t measured_count = 0;
+    std::optional<double> rate;
+  };
+
   struct PrimaryState {
     PrimaryReport report;
     uint64_t allocated_bytes = 0;  // As last sent.
     Instant sent_at;
-    uint64_t measured_request_count = 0;
-    Instant measured_at;
-    std::optional<double> requests_per_second;
+    SmoothedRate request_rate;
   };
 
   struct IrregularReplica {
@@ -53,6 +61,9 @@ class ReportBuilder {
   std::vector<CopyReport> copies_;
   std::vector<ChunkId> damaged_chunks_;
   Duration log_write_latency_{};
+  proto::LatencyReport latency_report_;  // Not sent yet.
+  uint64_t log_bytes_written_ = 0;
+  SmoothedRate log_byte_rate_{.measured_at = context_.Now()};
   bool is_low_on_space_ = false;
   bool has_irregular_changed_ = false;
   proto::NodeStats periodic_stats_;

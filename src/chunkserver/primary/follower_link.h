@@ -54,6 +54,8 @@ class FollowerLink {
   }
   // What the peer has received on all lanes. A reconnection lowers it.
   uint64_t CountSentBytes() const;
+  Duration GetProbeLatency() const { return lanes_->GetProbeLatency(); }
+  void RecordProbeLatency(Duration latency) const { lanes_->RecordProbeLatency(latency); }
   // As of the latest status.
   Duration GetDiskLatency() const { return disk_latency_; }
   // It needs the records after this seq.

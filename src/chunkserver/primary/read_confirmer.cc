@@ -16,8 +16,12 @@ Task<> ReadConfirmer::Confirm() {
 Task<> ReadConfirmer::SendAfterYield() {
   co_await executor_.Yield();
   const auto voters = group_.GetVoters();
-  if (!voters[preferred_voter_]->HasStarted()) {
-    preferred_voter_ = (preferred_voter_ + 1) % voters.size();
+  const size_t other_index = (preferred_voter_ + 1) % voters.size();
+  const FollowerLink& preferred = *voters[preferred_voter_];
+  const FollowerLink& other = *voters[other_index];
+  if (!preferred.HasStarted() ||
+      (other.IsInSync() && 2 * other.GetProbeLatency() < preferred.GetProbeLatency())) {
+    preferred_voter_ = other_index;
   }
   SendRound(*voters[preferred_voter_]);
 }
@@ -38,6 +42,8 @@ void ReadConfirmer::Poll() {
   ++late_poll_count_;
   if (std::has_single_bit(late_poll_count_) || late_poll_count_ % kMaxPollsPerConfirmation == 0) {
     CLEAT_COVER("confirmation_repeated");
+    // A backup that has stopped answers no probe, and would keep its low latency.
+    group_.GetVoters()[preferred_voter_]->RecordProbeLatency(2 * kRequestTickInterval);
     for (const ReplicaGroup::Link& voter : group_.GetVoters()) SendRound(*voter);
   }
 }

@@ -7,7 +7,8 @@
 namespace cleat {
 
 // Establishes, without a clock, that no later epoch had begun when a read arrived (D2).
-// It asks the backup that answered last, and both if that one is slow.
+// It asks the backup that answered last unless the other is much faster, and both if that one is
+// late.
 class ReadConfirmer {
  public:
   ReadConfirmer(Executor& executor, const ReplicaGroup& group)

@@ -62,8 +62,13 @@ class MonitoredLanes {
   const std::shared_ptr<Channel>& GetChannel(Lane lane) const { return lanes_.GetChannel(lane); }
   LaneMonitor& GetMonitor(Lane lane) { return monitors_.at(static_cast<size_t>(lane)); }
 
+  // The smoothed round trip of the LatencySampler's probes, or zero.
+  Duration GetProbeLatency() const { return probe_latency_; }
+  void RecordProbeLatency(Duration latency) { probe_latency_ += (latency - probe_latency_) / 16; }
+
  private:
   Lanes lanes_;
+  Duration probe_latency_{};
   std::array<LaneMonitor, kAppendLanes.size() + 1> monitors_;
 };
 

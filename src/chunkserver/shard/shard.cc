@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "chunkserver/shard/chunk_table.h"
+#include "chunkserver/shard/latency_sampler.h"
 #include "chunkserver/shard/payload_verifier.h"
 #include "chunkserver/shard/request_relay.h"
 
@@ -84,11 +85,16 @@ class Shard final : public ShardControl {
   }
 
   Status ApplyAssignment(AssignmentUpdate update) override {
+    latencies_.SetPeers(std::move(update.peers));
     return chunks_.ApplyAssignment(std::move(update));
   }
 
   void SetDiskStalled(bool is_stalled) override { context_.is_disk_stalled = is_stalled; }
-  ShardReport BuildReport() override { return chunks_.BuildReport(); }
+  ShardReport BuildReport() override {
+    ShardReport report = chunks_.BuildReport();
+    report.latencies = latencies_.TakeReport();
+    return report;
+  }
   ShardMetrics CollectMetrics() const override { return chunks_.CollectMetrics(); }
 
  private:
@@ -320,6 +326,7 @@ class Shard final : public ShardControl {
   ShardContext context_;
   ChunkTable chunks_;
   RequestRelay relay_{context_};
+  LatencySampler latencies_{context_};
   PayloadVerifier payloads_{context_.runtime.executor};
   Timer failure_timer_{context_.runtime.clock};
 };

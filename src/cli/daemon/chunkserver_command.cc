@@ -26,6 +26,14 @@ void SendExitReport(const ChunkserverConfig& config) {
   RunTaskAndWait(**thread, [&] { return ReportExit((*thread)->GetRuntime(), process); });
 }
 
+void ReloadInjectedLatencies(const std::filesystem::path& config_path, const IoOptions& initial) {
+  const Result<ChunkserverConfig> config = LoadChunkserverConfig(config_path);
+  if (!config.ok())
+    return spdlog::warn("cannot reload the injected latencies: {}", config.status());
+  initial.latency_changes->disk = config->io.disk_latency - initial.disk_latency;
+  initial.latency_changes->network = config->io.network_latency - initial.network_latency;
+}
+
 Status RunChunkserver(const GlobalOptions& global) {
   DaemonProcess process;
   CLEAT_ASSIGN_OR_RETURN(ChunkserverConfig config, LoadChunkserverConfig(global.config));
@@ -44,7 +52,9 @@ Status RunChunkserver(const GlobalOptions& global) {
   CLEAT_RETURN_IF_ERROR(disks.WaitForFirstListener());
   Status status =
       metrics.Start(config.metrics, [&] { return DescribeChunkserver(disks.CollectMetrics()); });
-  if (status.ok()) status = process.WaitForTermination();
+  if (status.ok()) {
+    status = process.WaitForTermination([&] { ReloadInjectedLatencies(global.config, config.io); });
+  }
   metrics.StopCollecting();
   return status;
 }

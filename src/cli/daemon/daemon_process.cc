@@ -24,7 +24,8 @@ constexpr std::string_view kReadyNotification = "READY=1\nSTATUS=";
 sigset_t GetHandledSignals() {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal : {SIGTERM, SIGINT, SIGHUP, kWakeSignal}) sigaddset(&signals, signal);
+  for (const int signal : {SIGTERM, SIGINT, SIGHUP, SIGUSR2, kWakeSignal})
+    sigaddset(&signals, signal);
   return signals;
 }
 
@@ -72,11 +73,15 @@ void DaemonProcess::ReportFatalError(const Status& status) {
   pthread_kill(main_thread_, kWakeSignal);
 }
 
-Status DaemonProcess::WaitForTermination() {
+Status DaemonProcess::WaitForTermination(const std::function<void()>& reload_injection) {
   const sigset_t signals = GetHandledSignals();
   for (;;) {
     int signal = 0;
     CLEAT_CHECK(sigwait(&signals, &signal) == 0);
+    if (signal == SIGUSR2) {
+      if (reload_injection) reload_injection();
+      continue;
+    }
     if (signal != kWakeSignal) {
       spdlog::info("stopping on SIG{}", sigabbrev_np(signal));
       return {};

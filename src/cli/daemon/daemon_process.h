@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include <functional>
 #include <mutex>
 #include <string>
 
@@ -24,7 +25,8 @@ class DaemonProcess {
   void ReportFatalError(const Status& status);
 
   // Main thread only. Returns success on SIGTERM, SIGINT or SIGHUP, or the first fatal error.
-  Status WaitForTermination();
+  // Calls `reload_injection`, unless it is null, on each SIGUSR2.
+  Status WaitForTermination(const std::function<void()>& reload_injection = nullptr);
 
  private:
   const pthread_t main_thread_ = pthread_self();

@@ -3,6 +3,7 @@
 
 #include "cli/monitoring/daemon_metrics.h"
 #include "cli/monitoring/metrics_endpoint.h"
+#include "controller/metadata/node_slowness.h"
 
 namespace cleat {
 namespace {
@@ -39,6 +40,13 @@ void AddNodeMetrics(const proto::NodeInfo& node, MetricSet& set) {
     fault_labels.push_back({"fault", state});
     set.AddGauge("node_disk_fault", "Whether the chunkserver's disk has this fault",
                  node.disk_state() == state, std::move(fault_labels));
+  }
+  for (const std::string_view cause : kSlownessCauseNames) {
+    MetricSet::Labels cause_labels = labels;
+    cause_labels.push_back({"cause", std::string(cause)});
+    set.AddGauge("node_slow",
+                 "Whether the chunkserver is far slower than the others for this cause",
+                 node.slowness_cause() == cause, std::move(cause_labels));
   }
   MetricSet::Labels resource_labels = labels;
   resource_labels.push_back({"resource", node.exhausted_resource()});

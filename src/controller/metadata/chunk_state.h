@@ -90,6 +90,7 @@ struct ChunkState {
   // The primary of the previous epoch, if it released that and the present one has not served.
   uint8_t failed_primary_index = kNoIndex;
 
+  Instant handover_deadline = Instant::min();  // See UpdateReportedHealth.
   ChunkHealth health = ChunkHealth::kUnavailable;
   bool has_pending_write = false;
   bool is_queued_for_review = false;
@@ -111,6 +112,7 @@ struct VolumeState {
   uint64_t limits_version = 0;    // At least that of the last change of its limits.
   uint64_t stored_chunk_count = 0;
   std::array<uint64_t, kChunkHealthCount> health_counts{};
+  absl::btree_map<NodeId, int64_t> primary_counts;  // As planned.
   uint64_t pending_chunk_write_count = 0;
   bool has_pending_write = false;
   bool is_being_deleted = false;
@@ -119,6 +121,10 @@ struct VolumeState {
   bool is_created_in_term = false;  // No earlier leader can have opened it.
 
   VolumeId GetId() const { return {record.volume_id()}; }
+  int64_t CountPrimaries(NodeId node) const {
+    const auto entry = primary_counts.find(node);
+    return entry == primary_counts.end() ? 0 : entry->second;
+  }
   bool HasVerifiedChunk() const {
     return std::ranges::any_of(chunks,
                                [](const ChunkState& chunk) { return !chunk.record.is_unverified; });

@@ -111,7 +111,7 @@ NodeState* ClusterState::FindNode(NodeId id) const {
   return entry == nodes_.end() ? nullptr : entry->second.get();
 }
 
-VolumeState* ClusterState::FindVolume(VolumeId id) {
+VolumeState* ClusterState::FindVolume(VolumeId id) const {
   const auto entry = volumes_.find(id);
   return entry == volumes_.end() ? nullptr : entry->second.get();
 }
@@ -154,6 +154,8 @@ NodeState& ClusterState::ApplyNode(proto::NodeRecord record, Revision revision) 
     entry = std::make_unique<NodeState>();
     entry->id = {record.node_id()};
     node_list_.push_back(entry.get());
+  } else if (entry->IsActive()) {
+    --active_node_count_;
   }
   NodeState& node = *entry;
   if (record.name() != node.record.name() || record.state() != node.record.state()) {
@@ -181,6 +183,7 @@ NodeState& ClusterState::ApplyNode(proto::NodeRecord record, Revision revision) 
   for (const uint64_t id : record.superseded_replica_ids()) node.superseded_replicas.insert({id});
   node.record = std::move(record);
   node.revision = revision;
+  if (node.IsActive()) ++active_node_count_;
   if (has_new_disk) {
     node.assigned_chunk_count = std::ranges::count_if(
         node.chunks, [&](const auto& chunk) { return chunk.second->IsAssignedTo(node); });
@@ -311,6 +314,11 @@ void ClusterState::UpdatePlan(ChunkState& chunk, const ChunkRecord& record) {
 void ClusterState::SetPlan(ChunkState& chunk, const ChunkPlan& plan) {
   const bool changes_members = plan.members != chunk.plan.members;
   if (changes_members) AccountMembers(chunk, -1);
+  if (plan.primary != chunk.plan.primary) {
+    auto& counts = FindVolume(chunk.record.chunk.volume)->primary_counts;
+    if (chunk.plan.primary != nullptr) AddToCount(counts, chunk.plan.primary->id, -1);
+    if (plan.primary != nullptr) AddToCount(counts, plan.primary->id, 1);
+  }
   AccountRoles(chunk.plan, -1);
   chunk.plan = plan;
   AccountRoles(chunk.plan, 1);

@@ -44,13 +44,14 @@ class ClusterState {
   SummaryChange summary_change = SummaryChange::kUrgent;    // Since it was last published.
 
   NodeState* FindNode(NodeId id) const;
-  VolumeState* FindVolume(VolumeId id);
+  VolumeState* FindVolume(VolumeId id) const;
   VolumeState* FindVolumeByName(std::string_view name);
   ChunkState* FindChunk(ChunkId id);
   const std::vector<NodeState*>& GetNodes() const { return node_list_; }
   const std::map<std::string, VolumeState*, std::less<>>& GetVolumesByName() const {
     return volumes_by_name_;
   }
+  int64_t GetActiveNodeCount() const { return active_node_count_; }
   size_t GetRackCount() const { return rack_indexes_.size(); }
   bool HasUnverifiedChunks() const;
   // Whether the volume existed and was deleted, as opposed to being unknown after a restore.
@@ -115,6 +116,7 @@ class ClusterState {
 
   absl::flat_hash_map<NodeId, std::unique_ptr<NodeState>> nodes_;  // Never iterated.
   std::vector<NodeState*> node_list_;
+  int64_t active_node_count_ = 0;
   std::map<std::string, uint32_t> rack_indexes_;
   absl::flat_hash_map<VolumeId, std::unique_ptr<VolumeState>> volumes_;  // Never iterated.
   std::map<std::string, VolumeState*, std::less<>> volumes_by_name_;

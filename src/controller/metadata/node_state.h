@@ -9,6 +9,7 @@
 
 #include "base/tuning.h"
 #include "controller/metadata/metadata_store.h"
+#include "controller/metadata/node_slowness.h"
 #include "io/network.h"
 #include "rpc/chunk_record.h"
 #include "rpc/heartbeat.pb.h"
@@ -127,8 +128,9 @@ struct NodeState {
   // Set once `is_clock_rate_wrong` has lasted long enough to show that the leader is not at fault.
   bool has_wrong_clock = false;
   Instant clock_agreed_at;
-  bool is_slow = false;
-  std::optional<Instant> slowness_changing_since;
+  bool is_slow = false;  // See SlowNodeDetector.
+  NodeSlowness slowness;
+  LatencySamples latency_samples;
   bool is_queued_for_review = false;
 
   DiskId GetDisk() const { return {record.disk_id()}; }

@@ -354,6 +354,7 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
                          (!is_relayed || node.session.has_stalled_chunk || stats.is_stopping());
   if (is_served) MarkUp(context, node);
   ApplyStats(context, node, std::move(stats));
+  node.latency_samples.AddReport(request.latency_report());
   // Until the node has seen this term, an earlier leader could still release its withdrawals.
   if (request.term() == context.term) ApplyWithdrawals(context, node, request, response);
   GrantRelayedRequests(context.state, node, request, response);

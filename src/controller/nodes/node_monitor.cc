@@ -19,12 +19,6 @@ constexpr Duration kLivenessTimeout = 3s;
 // A longer gap between ticks means that this process did not run, or could not answer heartbeats.
 constexpr Duration kMaxTickGap = 1s;
 
-// A disk is slow if its log writes take this long, and this many times the cluster's median.
-constexpr uint64_t kSlowLatencyUs = 20'000;
-constexpr uint64_t kSlowLatencyFactor = 8;
-constexpr Duration kSlowOnsetDelay = 2500ms;
-constexpr Duration kSlowRecoveryDelay = 30s;
-
 // A higher rate would cost the receiver's foreground writes too much. Coarse steps limit the number
 // of heartbeats that announce a change.
 constexpr uint32_t kMaxExtraCopyRatePercent = 100;
@@ -132,29 +126,9 @@ void NodeMonitor::UpdateAbsence(Instant now) {
 }
 
 void NodeMonitor::UpdateSlowness(Instant now) {
-  std::vector<uint64_t> latencies_us;
-  for (const NodeState* node : context_.state.GetNodes()) {
-    if (node->is_up) latencies_us.push_back(node->session.stats.log_write_latency_us());
-  }
-  if (latencies_us.empty()) return;
-  const auto median = latencies_us.begin() + static_cast<ptrdiff_t>((latencies_us.size() - 1) / 2);
-  std::ranges::nth_element(latencies_us, median);
-  const uint64_t threshold_us = std::max(kSlowLatencyUs, kSlowLatencyFactor * *median);
-  for (NodeState* node : context_.state.GetNodes()) {
-    const bool is_slow = node->is_up && node->session.stats.log_write_latency_us() >
-                                            (node->is_slow ? threshold_us / 2 : threshold_us);
-    if (is_slow == node->is_slow) {
-      node->slowness_changing_since.reset();
-    } else if (!node->slowness_changing_since) {
-      node->slowness_changing_since = now;
-    } else if (now - *node->slowness_changing_since >=
-               (is_slow ? kSlowOnsetDelay : kSlowRecoveryDelay)) {
-      spdlog::warn("the disk of node {} is {}", node->record.name(),
-                   is_slow ? "slow" : "no longer slow");
-      node->is_slow = is_slow;
-      context_.state.QueueForReview(*node);
-    }
-  }
+  if (now < latency_period_start_ + SlowNodeDetector::kPeriod) return;
+  latency_period_start_ = now;
+  slow_node_detector_.EvaluatePeriod(now);
 }
 
 // A chunk has one receiver, so the last copies of a rebuild leave most receivers idle. The others

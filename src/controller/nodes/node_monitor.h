@@ -1,11 +1,12 @@
 #pragma once
 
 #include "controller/leader_context.h"
+#include "controller/nodes/slow_node_detector.h"
 
 namespace cleat {
 
-// Derives the conditions of nodes that depend on time: lease expiry, liveness, absence and a slow
-// disk. Its work is proportional to the number of nodes. Not thread-safe.
+// Derives the conditions of nodes that depend on time: lease expiry, liveness, absence and
+// slowness. Its work is proportional to the number of nodes. Not thread-safe.
 class NodeMonitor {
  public:
   static constexpr Duration kTickInterval = 100ms;
@@ -35,6 +36,8 @@ class NodeMonitor {
 
   LeaderContext& context_;
   Instant last_tick_at_;
+  SlowNodeDetector slow_node_detector_{context_.state};
+  Instant latency_period_start_ = last_tick_at_;
   size_t next_positions_index_ = 0;   // In the list of nodes.
   uint32_t peak_receiver_count_ = 0;  // Since no node last received blocks.
   TaskGroup tasks_;

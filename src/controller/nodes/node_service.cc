@@ -30,7 +30,7 @@ std::string_view GetDiskStateName(const NodeState& node) {
   if (node.HasFailedDisk() || node.has_damaged_store) return "failed";
   if (!node.session.stats.exhausted_resource().empty()) return "exhausted";
   if (node.IsFull()) return "full";
-  return node.is_slow ? "slow" : "ok";
+  return node.is_slow && node.slowness.cause == SlownessCause::kDisk ? "slow" : "ok";
 }
 
 proto::NodeInfo DescribeNode(ClusterState& state, const NodeState& node) {
@@ -42,6 +42,10 @@ proto::NodeInfo DescribeNode(ClusterState& state, const NodeState& node) {
   info.set_state(std::string(GetStateName(state, node)));
   info.set_disk_state(std::string(GetDiskStateName(node)));
   info.set_exhausted_resource(stats.exhausted_resource());
+  if (node.is_slow) {
+    info.set_slowness_cause(
+        std::string(kSlownessCauseNames[static_cast<size_t>(node.slowness.cause)]));
+  }
   info.set_boot_count(node.record.boot_count());
   info.set_shard_count(node.record.shard_count());
   info.set_replica_count(node.chunks.size());

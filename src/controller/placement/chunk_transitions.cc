@@ -75,7 +75,7 @@ void CreateChunk(LeaderContext& context, ChunkState& chunk, const Copyset& copys
   for (size_t index = 0; index < kReplicaCount; ++index) {
     record.replicas[index] = MakeReplica(context, *copyset[index]);
   }
-  const uint8_t primary_index = SelectFirstPrimary(copyset);
+  const uint8_t primary_index = SelectFirstPrimary(context.state, chunk, copyset);
   SetGrant(context, record, primary_index, *copyset[primary_index]);
   context.writer.WriteChunk(chunk, record);
 }

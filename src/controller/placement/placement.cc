@@ -21,6 +21,9 @@ constexpr int64_t kSharedChunkWeight = kGiB / 4;
 constexpr size_t kPlacementCopysetLimit = 12;
 // Repair may exceed that, so that each copyset of a lost node gets a target of its own.
 constexpr size_t kRepairCopysetLimit = 20;
+// Of this many consecutive chunks of a volume, a node should have at most a quarter, or twice its
+// share by disk size if that is more.
+constexpr uint64_t kSpreadChunkCount = 16;
 
 bool IsMember(const NodeState& node, const ChunkState& chunk) {
   return std::ranges::count(chunk.plan.members, &node) > 0;
@@ -58,6 +61,36 @@ int GetFaultRank(const NodeState& node) {
   return node.is_slow ? 1 : 0;
 }
 
+using NodeSet = absl::InlinedVector<const NodeState*, 4>;
+
+// Returns the nodes that have too many of the chunks before `chunk`. By fill alone, an empty node
+// would get a replica of every chunk of a new volume.
+NodeSet FindOverusedNodes(const ClusterState& state, const ChunkState& chunk) {
+  const auto [volume_id, end_index] = chunk.record.chunk;
+  const VolumeState& volume = *state.FindVolume(volume_id);
+  absl::InlinedVector<const NodeState*, kReplicaCount * kSpreadChunkCount> members;
+  for (uint64_t index = end_index - std::min(end_index, kSpreadChunkCount - 1); index < end_index;
+       ++index) {
+    const auto& nodes = volume.chunks[index].plan.members;
+    if (nodes[0] != nullptr) members.insert(members.end(), nodes.begin(), nodes.end());
+  }
+  NodeSet overused;
+  double cluster_bytes = 0;
+  for (const NodeState* node : members) {
+    const auto count = static_cast<uint64_t>(std::ranges::count(members, node));
+    if (count < kSpreadChunkCount / 4 || std::ranges::count(overused, node) > 0) continue;
+    if (cluster_bytes == 0) {
+      for (const NodeState* other : state.GetNodes()) {
+        if (other->is_up) cluster_bytes += static_cast<double>(other->session.stats.total_bytes());
+      }
+    }
+    const double share = static_cast<double>(node->session.stats.total_bytes()) / cluster_bytes;
+    if (static_cast<double>(count) >= 2 * share * kReplicaCount * kSpreadChunkCount)
+      overused.push_back(node);
+  }
+  return overused;
+}
+
 // Returns the node with the lowest rank among those that can store `chunk` and are eligible.
 template <typename Predicate, typename Ranker>
 NodeState* SelectNode(const ClusterState& state, const ChunkState& chunk, Predicate is_eligible,
@@ -83,14 +116,15 @@ int64_t CountSharedChunks(const NodeState& first, const NodeState& second) {
 }
 
 std::optional<Copyset> SelectExistingCopyset(const ClusterState& state, const ChunkState& chunk,
-                                             NodeState& anchor) {
+                                             NodeState& anchor, const NodeSet& overused) {
   std::optional<Copyset> best;
   double best_fill = 0;
   for (const auto& [pair, chunk_count] : anchor.usage.copysets) {
     NodeState& second = *state.FindNode(pair.first);
     NodeState& third = *state.FindNode(pair.second);
     if (!AcceptsChunk(state, second, chunk) || !AcceptsChunk(state, third, chunk) ||
-        GetFaultRank(second) > 0 || GetFaultRank(third) > 0) {
+        GetFaultRank(second) > 0 || GetFaultRank(third) > 0 ||
+        std::ranges::count(overused, &second) > 0 || std::ranges::count(overused, &third) > 0) {
       continue;
     }
     if (anchor.SharesRackWith(second) || anchor.SharesRackWith(third) ||
@@ -121,6 +155,7 @@ absl::InlinedVector<NodeId, 8> FindThirdNodes(const NodeState& first, const Node
 
 std::optional<Copyset> SelectNewCopyset(const ClusterState& state, const ChunkState& chunk,
                                         NodeState& anchor) {
+  const NodeSet overused = FindOverusedNodes(state, chunk);
   Copyset copyset{&anchor};
   for (size_t size = 1; size < kReplicaCount; ++size) {
     const auto members = std::span(copyset).first(size);
@@ -138,7 +173,8 @@ std::optional<Copyset> SelectNewCopyset(const ClusterState& state, const ChunkSt
           int64_t shared_count = 0;
           for (const NodeState* member : members) shared_count += CountSharedChunks(*member, node);
           return std::tuple(
-              GetFaultRank(node), node.usage.copysets.size() >= kPlacementCopysetLimit,
+              GetFaultRank(node), std::ranges::count(overused, &node),
+              node.usage.copysets.size() >= kPlacementCopysetLimit,
               GetFillRatio(node, kEmptyReplicaWeight + shared_count * kSharedChunkWeight),
               tie_breaker);
         });
@@ -193,14 +229,16 @@ size_t CountAcceptingRacks(const ClusterState& state) {
 }
 
 std::optional<Copyset> SelectCopyset(const ClusterState& state, const ChunkState& chunk) {
+  const NodeSet overused = FindOverusedNodes(state, chunk);
   NodeState* anchor = SelectNode(
       state, chunk, [](const NodeState& node) { return node.IsActive(); },
-      [](const NodeState& node) {
-        return std::pair(GetFaultRank(node), GetFillRatio(node, kEmptyReplicaWeight));
+      [&](const NodeState& node) {
+        return std::tuple(GetFaultRank(node), std::ranges::count(overused, &node),
+                          GetFillRatio(node, kEmptyReplicaWeight));
       });
   if (anchor == nullptr) return std::nullopt;
   if (anchor->usage.copysets.size() >= kPlacementCopysetLimit) {
-    if (const auto copyset = SelectExistingCopyset(state, chunk, *anchor)) return copyset;
+    if (const auto copyset = SelectExistingCopyset(state, chunk, *anchor, overused)) return copyset;
   }
   return SelectNewCopyset(state, chunk, *anchor);
 }
@@ -234,10 +272,24 @@ std::optional<Copyset> SelectDegradedCopyset(const ClusterState& state, const Ch
   return copyset;
 }
 
-uint8_t SelectFirstPrimary(const Copyset& copyset) {
-  const auto* primary = std::ranges::min_element(copyset, {}, [](const NodeState* node) {
+int64_t GetVolumePrimaryLimit(const ClusterState& state, uint64_t chunk_count) {
+  const int64_t divisor = 2 * std::max<int64_t>(state.GetActiveNodeCount(), 1);
+  return (3 * static_cast<int64_t>(chunk_count) + divisor - 1) / divisor;  // 1.5 equal shares.
+}
+
+uint8_t SelectFirstPrimary(const ClusterState& state, const ChunkState& chunk,
+                           const Copyset& copyset) {
+  const VolumeState& volume = *state.FindVolume(chunk.record.chunk.volume);
+  // For each prefix of the volume, because a thin one may use only its first chunks.
+  const int64_t limit = GetVolumePrimaryLimit(state, chunk.record.chunk.index + 1);
+  const auto* primary = std::ranges::min_element(copyset, {}, [&](const NodeState* node) {
+    // Pseudo-random beyond the first few. In list order, all primaries of a node can be in one
+    // copyset, whose other two members then take them all after its failure.
+    const uint64_t tie_breaker =
+        node->id.value * static_cast<uint64_t>(node->usage.primary_count / 4);
     return std::tuple(!node->HasRunningShards(), node->IsUnreachable(), GetImpairment(*node),
-                      node->usage.primary_count);
+                      std::max(volume.CountPrimaries(node->id) + 1, limit),
+                      node->usage.primary_count, tie_breaker);
   });
   return static_cast<uint8_t>(primary - copyset.begin());
 }

@@ -33,8 +33,11 @@ std::optional<Copyset> SelectNewCopyset(const ClusterState& state, const ChunkSt
                                         NodeState& anchor);
 // For a chunk that three racks cannot accept: nodes may be draining, and one may be down.
 std::optional<Copyset> SelectDegradedCopyset(const ClusterState& state, const ChunkState& chunk);
+// A node with this many primaries among `chunk_count` chunks of one volume should get no more.
+int64_t GetVolumePrimaryLimit(const ClusterState& state, uint64_t chunk_count);
 // Returns the index in `copyset` of the primary of a new chunk.
-uint8_t SelectFirstPrimary(const Copyset& copyset);
+uint8_t SelectFirstPrimary(const ClusterState& state, const ChunkState& chunk,
+                           const Copyset& copyset);
 
 struct ReplacementTarget {
   NodeState* node = nullptr;  // Null if no node is eligible.

@@ -6,6 +6,7 @@
 #include "controller/nodes/disk_history.h"
 #include "controller/placement/chunk_rules.h"
 #include "controller/placement/chunk_transitions.h"
+#include "controller/placement/reported_health.h"
 #include "controller/restore/restored_replicas.h"
 #include "controller/volumes/witness_service.h"
 #include "rpc/heartbeat_methods.h"
@@ -187,7 +188,7 @@ void Reconciler::ReviewSlice() {
 }
 
 void Reconciler::Review(ChunkState& chunk) {
-  state_.SetHealth(chunk, ComputeHealth(chunk));
+  if (UpdateReportedHealth(state_, chunk, context_.Now())) Defer(chunk);
   if (chunk.has_pending_write || state_.FindVolume(chunk.record.chunk.volume)->is_being_deleted) {
     return;
   }

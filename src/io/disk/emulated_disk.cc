@@ -58,7 +58,8 @@ class EmulatedFile final : public UringFile {
 
   Duration GetLatency(uint64_t byte_count) const {
     if (latency_.base == 0ns) return {};
-    return latency_.base + kInjectedLatencyPerKiB * static_cast<int64_t>(byte_count / kKiB);
+    return latency_.base + latency_.changes->disk.load() +
+           kInjectedLatencyPerKiB * static_cast<int64_t>(byte_count / kKiB);
   }
 
   // The delay precedes the operation, so a delayed write is not yet in the file.

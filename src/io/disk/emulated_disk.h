@@ -5,6 +5,7 @@
 
 #include "io/disk.h"
 #include "io/disk/copy_thread.h"
+#include "io/latency_changes.h"
 #include "io/loop/event_loop.h"
 
 namespace cleat {
@@ -12,6 +13,7 @@ namespace cleat {
 struct InjectedDiskLatency {
   Duration base{};        // IoOptions::disk_latency.
   Duration bulk_write{};  // IoOptions::bulk_write_latency.
+  std::shared_ptr<const LatencyChanges> changes = std::make_shared<LatencyChanges>();
 };
 
 // A Disk for experiments. It delays each operation by `latency`. On tmpfs it also copies on the

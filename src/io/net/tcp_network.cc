@@ -69,7 +69,7 @@ class TcpNetwork::TcpChannel : public Channel,
       return false;
     }
     RecordTraffic(message);
-    const Duration latency = network_.injected_latency_;
+    const Duration latency = network_.injected_latency_ + network_.latency_changes_->network.load();
     const Instant due_time = latency == 0ns ? Instant() : GetLoop().Now() + latency;
     if (offloaded_ && offloaded_->IsRunning()) {
       offloaded_->Send(std::move(message), due_time);
@@ -268,6 +268,7 @@ TcpNetwork::TcpNetwork(EventLoop& loop, std::vector<std::unique_ptr<EventLoop>> 
     : tls_(tls),
       limits_(options.limits),
       injected_latency_(options.network_latency),
+      latency_changes_(options.latency_changes),
       resources_(loop, limits_),
       pool_(network_loops.empty()
                 ? nullptr

@@ -46,6 +46,7 @@ class TcpNetwork final : public Network {
   TlsContext* const tls_;
   const TransportLimits limits_;
   const Duration injected_latency_;
+  std::shared_ptr<const LatencyChanges> latency_changes_;
   ConnectionResources resources_;
   const std::unique_ptr<NetworkThreadPool> pool_;  // Null without network threads.
   MessageReceiver* receiver_ = nullptr;

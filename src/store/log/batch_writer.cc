@@ -65,7 +65,8 @@ Task<Status> BatchWriter::WriteBlocks(uint64_t position, Buffer blocks) {
   // Weighs a sample by the time that it stands for, so that the average spans about a second.
   const double weight =
       std::min((now - last_completion_time_) / std::chrono::duration<double>(0.5), 0.5);
-  const auto change = (now - *start_time - average_latency_) * weight;
+  last_latency_ = now - *start_time;
+  const auto change = (last_latency_ - average_latency_) * weight;
   average_latency_ += std::chrono::round<Duration>(change);
   last_completion_time_ = now;
   write_start_times_.erase(start_time);
@@ -89,8 +90,17 @@ bool BatchWriter::ShouldRepeat(const Status& status) const {
 Duration BatchWriter::GetWriteLatency() const {
   const Instant now = runtime_.clock.Now();
   const bool is_recent = now - last_completion_time_ < kLatencySampleLifetime;
-  Duration latency = is_recent ? average_latency_ : Duration();
-  if (!write_start_times_.empty()) latency = std::max(latency, now - write_start_times_.front());
+  return std::max(is_recent ? average_latency_ : 0ns, GetOldestWriteAge(now));
+}
+
+Duration BatchWriter::GetCurrentWriteLatency() const {
+  const Instant now = runtime_.clock.Now();
+  const bool is_recent = now - last_completion_time_ < kIdlePeriod;
+  return std::max(is_recent ? last_latency_ : 0ns, GetOldestWriteAge(now));
+}
+
+Duration BatchWriter::GetOldestWriteAge(Instant now) const {
+  Duration latency = write_start_times_.empty() ? 0ns : now - write_start_times_.front();
   // A shorter wait for a turn or for encoding is ordinary load, and says nothing about the disk.
   if (!write_queue_times_.empty() && now - write_queue_times_.front() >= kStallTimeout) {
     latency = std::max(latency, now - write_queue_times_.front());

@@ -29,6 +29,8 @@ class BatchWriter {
   uint64_t GetWrittenBytes() const { return written_bytes_; }
   // Includes the age of a write that is in progress, or has stalled before it reached the disk.
   Duration GetWriteLatency() const;
+  // The same, with the last write in place of the average.
+  Duration GetCurrentWriteLatency() const;
 
  private:
   using TimeList = std::list<Instant, FreeListAllocator<Instant>>;  // Oldest first.
@@ -37,6 +39,7 @@ class BatchWriter {
   Task<Status> WriteBlocks(uint64_t position, Buffer blocks);
   // A copy-on-write file system may lack space for an overwrite.
   bool ShouldRepeat(const Status& status) const;
+  Duration GetOldestWriteAge(Instant now) const;
 
   Runtime& runtime_;
   DiskScheduler& disk_;
@@ -45,6 +48,7 @@ class BatchWriter {
   TimeList write_start_times_;
   TimeList write_queue_times_;  // Of writes that have not reached the disk.
   uint64_t written_bytes_ = 0;
+  Duration last_latency_{};
   Duration average_latency_{};
   Instant last_completion_time_;
 };

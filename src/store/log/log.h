@@ -76,6 +76,7 @@ class Log {
   uint64_t GetAppendedCost() const { return appended_cost_; }
   uint64_t GetWrittenBytes() const { return writer_.GetWrittenBytes(); }
   Duration GetWriteLatency() const { return writer_.GetWriteLatency(); }
+  Duration GetCurrentWriteLatency() const { return writer_.GetCurrentWriteLatency(); }
   // The typical wait of one backlog batch for its turn on the disk, whatever is queued behind it.
   Duration GetBacklogTurnDelay() const { return backlog_turn_delay_; }
   // Estimates how long the entries that wait for a write will take to be submitted.

@@ -25,6 +25,7 @@ std::span<const FaultType> ListFaultTypes() {
       {"delay_copy", DelayCopy, 0.25, 1},
       {"fail_beside_lagging_replica", FailBesideLaggingReplica, 0.25, 1},
       {"disturb_etcd", DisturbEtcd, 0.3, 1},
+      {"slow_down_node", SlowDownNode, 0.25, 1},
       {"slow_drive", SlowDrive, 0.3, 1},
       {"hold_drive_operations", HoldDriveOperations, 0.4, 1.5},
       {"kill_during_drive_operation", KillDuringDriveOperation, 0.4, 2},

@@ -57,6 +57,11 @@ Task<> ScatterWrites(FaultContext& context);
 Task<> DelayCopy(FaultContext& context);
 Task<> DisturbEtcd(FaultContext& context);
 
+// ---- Slow nodes (slow_node_faults.cc)
+
+// Slows a chunkserver's drive, link or process for long enough that the controller can react.
+Task<> SlowDownNode(FaultContext& context);
+
 // ---- Drives (drive_faults.cc)
 
 Task<> WaitUntilReady(FaultContext& context, const Node& node);

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "rpc/heartbeat_methods.h"
+#include "simulation/harness/message_decoding.h"
 #include "unit/control/test_cluster.h"
 
 namespace cleat {
@@ -202,12 +204,27 @@ TEST_F(LeaseTest, GracefulStopKeepsMostPrimariesServingAtEachMoment) {
   StartWithVolume(3, 3, 600);
   const uint64_t primary_count = DescribeNode("node0").primary_count();
   const proto::ClusterStatus before = GetClusterStatus();
-  const Task<> stop = nodes_[0].server->Stop(8s);
+  // The status does not count a planned handover as an outage, so this follows the nodes' reports.
+  std::set<uint64_t> released_indexes;
+  std::set<uint64_t> resumed_indexes;
   uint64_t max_unavailable_count = 0;
-  while (!stop.IsDone()) {
-    max_unavailable_count =
-        std::max(max_unavailable_count, GetClusterStatus().unavailable_chunk_count());
-  }
+  simulation_.GetNetwork().SetFilter([&](const auto&, const auto&, const Message& message) {
+    if (const auto heartbeat = MatchMessage(message, kHeartbeat)) {
+      for (const proto::PrimaryReport& report : heartbeat->body.primaries()) {
+        if (report.phase() == proto::PrimaryReport::RELEASED)
+          released_indexes.insert(report.chunk_index());
+        if (report.phase() == proto::PrimaryReport::SERVING && report.epoch() > 1)
+          resumed_indexes.insert(report.chunk_index());
+      }
+      std::erase_if(released_indexes,
+                    [&](uint64_t index) { return resumed_indexes.contains(index); });
+      max_unavailable_count = std::max(max_unavailable_count, released_indexes.size());
+    }
+    return FilterAction::kDeliver;
+  });
+  const Task<> stop = nodes_[0].server->Stop(8s);
+  while (!stop.IsDone()) EXPECT_EQ(GetClusterStatus().unavailable_chunk_count(), 0);
+  simulation_.GetNetwork().SetFilter(nullptr);
   const proto::ClusterStatus after = GetClusterStatus();
   EXPECT_EQ(after.handover_count() - before.handover_count(), primary_count);
   EXPECT_EQ(after.failover_count(), before.failover_count());

@@ -21,23 +21,28 @@ class PlacementTest : public testing::Test {
     }
   }
 
-  void PlaceChunks(size_t chunk_count) {
-    for (size_t count = 0; count < chunk_count; ++count) {
-      const Copyset copyset = *SelectCopyset(state_, {});
-      ChunkRecord record{.chunk = {{1}, count}};
-      record.primary_index = SelectFirstPrimary(copyset);
+  VolumeState& PlaceChunks(size_t chunk_count) {
+    proto::VolumeRecord volume_record;
+    volume_record.set_volume_id(state_.GetVolumesByName().size() + 1);
+    volume_record.set_name(std::to_string(volume_record.volume_id()));
+    volume_record.set_size_bytes(chunk_count * kChunkBytes);
+    VolumeState& volume = state_.ApplyVolume(volume_record, 1);
+    for (ChunkState& chunk : volume.chunks) {
+      const Copyset copyset = *SelectCopyset(state_, chunk);
+      ChunkRecord record = chunk.record;
+      record.primary_index = SelectFirstPrimary(state_, chunk, copyset);
       std::set<uint32_t> racks;
       for (size_t index = 0; index < kReplicaCount; ++index) {
         record.replicas[index].node = copyset[index]->id;
         racks.insert(copyset[index]->rack_index);
       }
-      ASSERT_EQ(racks.size(), kReplicaCount);
-      state_.UpdatePlan(chunks_.emplace_back(), record);
+      EXPECT_EQ(racks.size(), kReplicaCount);
+      state_.UpdatePlan(chunk, record);
     }
+    return volume;
   }
 
   ClusterState state_;
-  std::deque<ChunkState> chunks_;
 };
 
 TEST_F(PlacementTest, FleetIsEvenAndEachNodeHasAFewDozenPeers) {
@@ -75,6 +80,18 @@ TEST_F(PlacementTest, PrimariesAreSpreadOverNodes) {
   }
 }
 
+// K314.
+TEST_F(PlacementTest, EmptyNodeGetsOnlyAShareOfANewVolume) {
+  AddNodes(30, 6);
+  PlaceChunks(3000);
+  AddNodes(1, 1);
+  const VolumeState& volume = PlaceChunks(64);
+  const NodeState& new_node = *state_.GetNodes().back();
+  EXPECT_EQ(new_node.usage.replica_count, 16);
+  EXPECT_GT(new_node.usage.primary_count, 0);
+  for (const auto& [node_id, count] : volume.primary_counts) EXPECT_LE(count, 4);
+}
+
 TEST_F(PlacementTest, LargerDisksGetMoreReplicas) {
   AddNodes(6, 3, 4 * kTiB);
   AddNodes(6, 3, 8 * kTiB);
@@ -88,10 +105,10 @@ TEST_F(PlacementTest, LargerDisksGetMoreReplicas) {
 TEST_F(PlacementTest, NodesThatAreDownOrFullGetNothing) {
   AddNodes(4, 4);
   state_.GetNodes()[0]->is_up = false;
-  PlaceChunks(10);
+  const VolumeState& volume = PlaceChunks(10);
   EXPECT_EQ(state_.GetNodes()[0]->usage.replica_count, 0);
   state_.GetNodes()[1]->session.stats.set_is_low_on_space(true);
-  EXPECT_FALSE(SelectCopyset(state_, {}));
+  EXPECT_FALSE(SelectCopyset(state_, volume.chunks[0]));
 }
 
 }  // namespace

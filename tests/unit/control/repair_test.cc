@@ -207,7 +207,9 @@ TEST_F(RepairTest, PausesAreNotBlamedOnTheDisk) {
     simulation_.RunFor(300ms);
   }
   EXPECT_EQ(DescribeNode("node0").disk_state(), "ok");
-  EXPECT_THAT(ListEpochs(), testing::Each(1));
+  EXPECT_EQ(DescribeNode("node0").slowness_cause(), "cpu");
+  EXPECT_EQ(GetClusterStatus().handover_count(), 2);
+  EXPECT_EQ(GetClusterStatus().failover_count(), 0);
 }
 
 TEST_F(RepairTest, ChunksLeaveAFullDisk) {

@@ -1,0 +1,97 @@
+#include "chunkserver/shard/latency_sampler.h"
+
+#include "chunkserver/peer_messages.h"
+
+namespace cleat {
+namespace {
+
+// The mean time between samples under load. It doubles with each sample that finds the shard idle.
+constexpr Duration kMinSampleInterval = 10ms;
+constexpr Duration kMaxSampleInterval = 100ms;
+
+}  // namespace
+
+void LatencySampler::SetPeers(std::vector<Member> peers) {
+  absl::btree_map<NodeId, Peer> previous = std::exchange(peers_, {});
+  for (Member& member : peers) {
+    Peer& peer = peers_[member.node] = std::move(previous[member.node]);
+    if (peer.member.boot_count != member.boot_count) peer.connected_at = Instant::max();
+    peer.lanes = context_.lanes.GetLanes(member.endpoint);
+    peer.member = std::move(member);
+  }
+  if (!sampler_.IsRunning()) sampler_ = SamplePeriodically();
+}
+
+proto::LatencyReport LatencySampler::TakeReport() {
+  for (auto& [node, peer] : peers_) {
+    if (peer.counts.empty()) continue;
+    proto::PeerRoundTrips& round_trips = *report_.add_round_trips();
+    round_trips.set_node_id(node.value);
+    round_trips.mutable_counts()->Swap(&peer.counts);
+  }
+  const ShardCounters& counters = context_.metrics;
+  const uint64_t disk_bytes = context_.store.GetStats().log_bytes_written + counters.copied_bytes;
+  const uint64_t forwarded_cost =
+      counters.written_bytes + kRequestOverheadCost * counters.small_write_latency.GetTotalCount();
+  const uint64_t work_cost =
+      disk_bytes + counters.read_bytes + (kReplicaCount - 1) * forwarded_cost +
+      kRequestOverheadCost *
+          (counters.log_latency.GetTotalCount() + counters.read_latency.GetTotalCount());
+  report_.set_work_cost(work_cost - std::exchange(reported_work_cost_, work_cost));
+  return std::exchange(report_, {});
+}
+
+Task<> LatencySampler::SamplePeriodically() {
+  Duration interval = kMaxSampleInterval;
+  for (uint64_t previous_bytes = 0; !peers_.empty();) {
+    // Random, so that no periodic stall stays between the samples.
+    const Duration delay = interval / 2 + Duration(context_.runtime.random() % interval.count());
+    const Instant due_at = context_.Now() + delay;
+    co_await Sleep(context_.runtime.clock, delay);
+    // The sample also stands for those that the lateness has prevented.
+    const Duration lateness = std::clamp(context_.Now() - due_at, 0ns, kStallTimeout);
+    LatencyHistogram::RecordSample(*report_.mutable_scheduling_counts(), lateness,
+                                   static_cast<uint32_t>(1 + lateness / interval));
+    const StoreStats stats = context_.store.GetStats();
+    // The log of a hung disk may be idle.
+    const Duration disk_latency =
+        context_.is_disk_stalled ? kDiskStallTimeout : stats.current_write_latency;
+    if (disk_latency > 0ns) {
+      LatencyHistogram::RecordSample(*report_.mutable_disk_counts(), disk_latency);
+    }
+    ProbeNextPeer();
+    const uint64_t bytes = stats.log_bytes_written + context_.metrics.read_bytes;
+    const bool is_idle = std::exchange(previous_bytes, bytes) == bytes;
+    interval = is_idle ? std::min(2 * interval, kMaxSampleInterval) : kMinSampleInterval;
+  }
+}
+
+void LatencySampler::ProbeNextPeer() {
+  auto entry = peers_.upper_bound(last_probed_node_);
+  if (entry == peers_.end()) entry = peers_.begin();
+  if (entry == peers_.end()) return;
+  auto& [node, peer] = *entry;
+  last_probed_node_ = node;
+  // A peer without pings is down or cut off, which other rules cover.
+  if (peer.member.support_expiry->load() < context_.Now() - kStallTimeout) {
+    peer.connected_at = Instant::max();
+  } else {
+    probes_.Add(ProbePeer(node, peer.lanes->GetChannel(Lane::kForeground)));
+  }
+}
+
+Task<> LatencySampler::ProbePeer(NodeId node, std::shared_ptr<Channel> channel) {
+  const Instant sent_at = context_.Now();
+  const auto response =
+      co_await context_.rpc.Call(std::move(channel), kBarrier, {}, kUnusableServerTimeout);
+  const auto entry = peers_.find(node);
+  if (entry == peers_.end()) co_return;
+  Peer& peer = entry->second;
+  const Instant now = context_.Now();
+  peer.connected_at = response.ok() ? std::min(peer.connected_at, now) : Instant::max();
+  if (sent_at < peer.connected_at) co_return;
+  LatencyHistogram::RecordSample(peer.counts, now - sent_at);
+  peer.lanes->RecordProbeLatency(now - sent_at);
+}
+
+}  // namespace cleat

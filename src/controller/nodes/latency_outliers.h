@@ -1,0 +1,38 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "controller/metadata/node_slowness.h"
+
+namespace cleat {
+
+// One node's samples of one latency, in one period.
+struct NodeLatencies {
+  struct Path {
+    // The node at the other end of a link, which lists the same samples. Absent for a disk.
+    std::optional<size_t> peer_index;
+    LatencyHistogram histogram;
+  };
+
+  std::vector<Path> paths;
+  uint64_t load = 0;     // A higher cost than the median explains a higher latency.
+  bool is_slow = false;  // If so, its samples say nothing about other nodes.
+};
+
+// Finds the nodes whose latency far exceeds that of the others. Its work is proportional to the
+// number of paths. src/controller/README.md has the rules.
+class LatencyOutlierFinder {
+ public:
+  // Call once for each period. The result has an entry for each of `nodes`.
+  std::vector<std::optional<LatencyExcess>> FindOutliers(const std::vector<NodeLatencies>& nodes);
+
+ private:
+  std::optional<LatencyExcess> FindExcess(const LatencyHistogram& samples,
+                                          const LatencyHistogram& baseline,
+                                          size_t load_distance) const;
+
+  LatencyHistogram earlier_baselines_;  // Decays with each period that has a baseline.
+};
+
+}  // namespace cleat

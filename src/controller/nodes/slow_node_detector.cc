@@ -1,0 +1,180 @@
+#include "controller/nodes/slow_node_detector.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/test_hooks.h"
+
+namespace cleat {
+namespace {
+
+// A finding adds at most 1 to a node's score, so a single stall, which spans two periods, is not
+// enough.
+constexpr float kSlowScore = 2.5F;
+constexpr float kConfirmationScore = 1.5F;
+constexpr float kMaxScore = 3;
+// A finding below both this latency and kDecisiveShare weighs less, since a busy host causes those.
+constexpr Duration kFullWeightLatency = 8ms;
+constexpr float kMinFindingWeight = 0.25F;
+// This many changes of primary in one period explain a lack of CPU time for a while.
+constexpr int64_t kBulkHandoverCount = 32;
+constexpr Duration kBulkHandoverDuration = 4s;
+// The score decays by this much in each period, and faster if the other nodes have findings too.
+constexpr float kMinScoreDecay = 0.1F;
+constexpr float kMaxScoreDecay = 0.9F;
+constexpr float kScoreDecayPerNoiseRate = 4;
+// Noise delays fewer of a node's samples, so there is no decay in a period with this share.
+constexpr float kDecisiveShare = 0.5F;
+constexpr float kFindingRateDecay = 1.0F / 32;
+constexpr float kShareDecay = 1.0F / 8;
+
+// The hold time doubles if the node is slow again within kRelapsePeriod, since it may be slow only
+// while it has primaries.
+constexpr Duration kMinHoldTime = 30s;
+constexpr Duration kMaxHoldTime = 64min;
+constexpr Duration kRelapsePeriod = 10min;
+
+Duration GetHoldTime(const NodeState& node, Duration hold_time) {
+  // A restart may be a repair.
+  if (node.registered_at > node.slowness.confirmed_at) return kMinHoldTime;
+  return node.chunks.empty() ? kMaxHoldTime : hold_time;  // An empty node has no samples.
+}
+
+}  // namespace
+
+void SlowNodeDetector::EvaluatePeriod(Instant now) {
+  const std::vector<NodeState*>& nodes = state_.GetNodes();
+  histories_.resize(nodes.size());
+  const auto network_excesses = round_trip_finder_.FindOutliers(CollectRoundTrips());
+  const auto disk_excesses = disk_finder_.FindOutliers(CollectDiskLatencies());
+  const auto shows_noise = [](const NodeState* node) { return node->is_up && !node->is_slow; };
+  const auto other_count =
+      static_cast<float>(std::max<int64_t>(std::ranges::count_if(nodes, shows_noise) - 1, 1));
+  float rate_sum = 0;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (shows_noise(nodes[index])) rate_sum += histories_[index].finding_rate;
+  }
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    NodeState& node = *nodes[index];
+    std::optional<Finding> finding;
+    if (const auto& excess = disk_excesses[index]) finding = {SlownessCause::kDisk, *excess};
+    if (const auto& excess = network_excesses[index];
+        excess && (!finding || excess->GetCostUs() > finding->excess.GetCostUs())) {
+      finding = {SlownessCause::kNetwork, *excess};
+    }
+    AttributeToCpu(node.latency_samples.scheduling, histories_[index], finding);
+    node.latency_samples = {};
+    const float own_rate = shows_noise(&node) ? histories_[index].finding_rate : 0;
+    UpdateNode(node, histories_[index], finding, (rate_sum - own_rate) / other_count, now);
+  }
+}
+
+std::vector<NodeLatencies> SlowNodeDetector::CollectRoundTrips() const {
+  const std::vector<NodeState*>& nodes = state_.GetNodes();
+  std::vector<NodeLatencies> latencies;
+  absl::flat_hash_map<NodeId, size_t> indexes;
+  for (const NodeState* node : nodes) {
+    indexes[node->id] = latencies.size();
+    latencies.push_back({.load = node->latency_samples.work_cost, .is_slow = node->is_slow});
+  }
+  const auto add_samples = [&](size_t index, size_t peer_index, const LatencyHistogram& histogram) {
+    auto& paths = latencies[index].paths;
+    auto path = std::ranges::find(paths, peer_index, &NodeLatencies::Path::peer_index);
+    if (path == paths.end()) path = paths.insert(path, {peer_index});
+    path->histogram.AddCounts(histogram);
+  };
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    for (const auto& [peer_id, histogram] : nodes[index]->latency_samples.round_trips) {
+      const auto peer = indexes.find(peer_id);
+      if (peer == indexes.end()) continue;
+      add_samples(index, peer->second, histogram);
+      add_samples(peer->second, index, histogram);
+    }
+  }
+  return latencies;
+}
+
+std::vector<NodeLatencies> SlowNodeDetector::CollectDiskLatencies() const {
+  std::vector<NodeLatencies> latencies;
+  for (const NodeState* node : state_.GetNodes()) {
+    const LatencySamples& samples = node->latency_samples;
+    latencies.push_back({{{.histogram = samples.disk}}, samples.work_cost, node->is_slow});
+  }
+  return latencies;
+}
+
+// A thread that does not run delays both its round trips and its disk's completions.
+void SlowNodeDetector::AttributeToCpu(const LatencyHistogram& scheduling, NodeHistory& history,
+                                      std::optional<Finding>& finding) {
+  history.scheduling_shares.AddCounts(history.scheduling_shares, -kShareDecay);
+  history.scheduling_shares.AddCounts(scheduling, 1 / std::max(scheduling.CountSamples(), 1.0F));
+  history.excess_share *= 1 - kShareDecay;
+  if (!finding) return;
+  history.excess_share += finding->excess.share;
+  if (2 * history.scheduling_shares.CountSamples(finding->excess.bucket_index - 1) >=
+      history.excess_share) {
+    finding->cause = SlownessCause::kCpu;
+  }
+}
+
+void SlowNodeDetector::UpdateNode(NodeState& node, NodeHistory& history,
+                                  std::optional<Finding> finding, float noise_rate, Instant now) {
+  const int64_t primary_count = node.usage.primary_count;
+  if (std::abs(primary_count - std::exchange(history.primary_count, primary_count)) >=
+      kBulkHandoverCount) {
+    history.bulk_handovers_at = now;
+  }
+  if (!node.is_slow) {
+    if (finding && finding->cause == SlownessCause::kCpu &&
+        now < history.bulk_handovers_at + kBulkHandoverDuration) {
+      finding.reset();
+    }
+    history.finding_rate += kFindingRateDecay * ((finding ? 1.0F : 0.0F) - history.finding_rate);
+  }
+  if (!finding || finding->excess.share < kDecisiveShare) {
+    const float decay = kMinScoreDecay + kScoreDecayPerNoiseRate * noise_rate;
+    history.score = std::max(history.score - std::min(decay, kMaxScoreDecay), 0.0F);
+  }
+  NodeSlowness& slowness = node.slowness;
+  if (finding) {
+    spdlog::debug("in this period, node {} {}; score {:.1f}, noise_rate {:.2f}", node.record.name(),
+                  DescribeSlowness({finding->cause, finding->excess}), history.score, noise_rate);
+    slowness.cause = finding->cause;
+    slowness.excess = finding->excess;
+    const float weight = std::clamp(
+        std::max(finding->excess.share / kDecisiveShare,
+                 std::chrono::duration<float>(finding->excess.GetThreshold()) / kFullWeightLatency),
+        kMinFindingWeight, 1.0F);
+    history.score = std::min(history.score + weight, kMaxScore);
+    if (!node.is_slow && history.score >= kSlowScore) MarkSlow(node, history, now);
+    if (node.is_slow && history.score >= kConfirmationScore) slowness.confirmed_at = now;
+  }
+  if (node.is_slow && now >= slowness.confirmed_at + GetHoldTime(node, history.hold_time)) {
+    spdlog::info("node {} is no longer slow", node.record.name());
+    node.is_slow = false;
+    slowness.ended_at = now;
+    state_.QueueForReview(node);
+  }
+}
+
+void SlowNodeDetector::MarkSlow(NodeState& node, NodeHistory& history, Instant now) {
+  CLEAT_COVER("node_found_slow");
+  spdlog::warn("node {} {}", node.record.name(), DescribeSlowness(node.slowness));
+  const bool is_relapse = now < node.slowness.ended_at + kRelapsePeriod;
+  history.hold_time = is_relapse ? std::min(2 * history.hold_time, kMaxHoldTime) : kMinHoldTime;
+  node.is_slow = true;
+  node.slowness.began_at = now;
+  state_.QueueForReview(node);
+}
+
+std::string DescribeSlowness(const NodeSlowness& slowness) {
+  static constexpr std::array<std::pair<std::string_view, std::string_view>,
+                              kSlownessCauseNames.size()>
+      kTexts = {{{"has a slow disk", "log writes"},
+                 {"has a slow or lossy network link", "round trips"},
+                 {"is short of CPU time", "operations"}}};
+  const auto& [fault, samples] = kTexts[static_cast<size_t>(slowness.cause)];
+  return fmt::format("{} ({:.0f}% of its {} take over {} ms)", fault, 100 * slowness.excess.share,
+                     samples, slowness.excess.GetThreshold() / 1ms);
+}
+
+}  // namespace cleat

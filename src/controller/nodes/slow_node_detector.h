@@ -1,0 +1,56 @@
+#pragma once
+
+#include "controller/metadata/cluster_state.h"
+#include "controller/nodes/latency_outliers.h"
+
+namespace cleat {
+
+// Sets NodeState::is_slow for the nodes that are latency outliers in several periods, and clears it
+// after a hold time. src/controller/README.md has the rules. Not thread-safe.
+class SlowNodeDetector {
+ public:
+  static constexpr Duration kPeriod = 1s;
+
+  explicit SlowNodeDetector(ClusterState& state) : state_(state) {}
+
+  // Consumes the nodes' `latency_samples`. Call once in each kPeriod.
+  void EvaluatePeriod(Instant now);
+
+ private:
+  struct Finding {
+    SlownessCause cause;
+    LatencyExcess excess;
+  };
+
+  struct NodeHistory {
+    float score = 0;  // Rises with each Finding, and decays.
+    // The recent share of periods with a Finding. Until that is known, the cluster may be noisy.
+    float finding_rate = 0.05F;
+    // Decaying sums of each period's shares. A stall and its peers' reports may be a period apart.
+    LatencyHistogram scheduling_shares;
+    float excess_share = 0;
+    Duration hold_time{};
+    int64_t primary_count = 0;  // In the previous period.
+    Instant bulk_handovers_at = Instant::min();
+  };
+
+  std::vector<NodeLatencies> CollectRoundTrips() const;
+  std::vector<NodeLatencies> CollectDiskLatencies() const;
+  // Changes the cause of `finding` if `scheduling` explains it.
+  static void AttributeToCpu(const LatencyHistogram& scheduling, NodeHistory& history,
+                             std::optional<Finding>& finding);
+  // `noise_rate` is the mean `finding_rate` of the other nodes.
+  void UpdateNode(NodeState& node, NodeHistory& history, std::optional<Finding> finding,
+                  float noise_rate, Instant now);
+  void MarkSlow(NodeState& node, NodeHistory& history, Instant now);
+
+  ClusterState& state_;
+  LatencyOutlierFinder round_trip_finder_;
+  LatencyOutlierFinder disk_finder_;
+  std::vector<NodeHistory> histories_;  // In the order of ClusterState::GetNodes.
+};
+
+// For a slow node. The text continues "node NAME ".
+std::string DescribeSlowness(const NodeSlowness& slowness);
+
+}  // namespace cleat
