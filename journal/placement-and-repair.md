@@ -66,3 +66,21 @@ Placement can leave two nodes two primaries apart. The balancer then moved one t
 created, and in one test the leader died during that handover, which stalled the chunk for 2.8 s. That stall is
 inherent in a handover, so needless ones are now avoided: a chunk in its first epoch moves only for a
 difference of three.
+
+## Spreading volumes, and fewer handovers
+
+An empty node had the fewest primaries and the lowest fill, so it got all 40 primaries of a new volume (K314). With a limit for each
+volume, it got 6. The balancer had the same fault, because it walked a node's chunks in the order of their IDs.
+
+After 9,102 failovers among nine nodes, the balancer made over 14,000 handovers. Two nodes had taken all those primaries, and passed some on to
+third nodes before the returning one counted as stable. Each of those then moved again.
+
+| Change, each added to the previous | Handovers, one run each on a busy machine |
+| --- | --- |
+| Moves go from above the mean to below it first | Over 12,700: the mean did not include the returning node yet |
+| A node keeps its primaries while a peer is expected back | One for each primary that the node regained, and none between other nodes, in the 4,058 that were observed |
+
+The balancer also requested handovers far faster than nodes with 27,000 replicas finished them, so it now keeps at most 256 in progress.
+
+The status had counted each handover as an outage (K316). Separate counts of chunks in a handover were not added, since no operator acts on them.
+A chunk keeps its earlier health for up to 3 s instead, while its members stay reachable.

@@ -1,0 +1,50 @@
+# Finding slow nodes
+
+## Problem
+
+Among 600 machines one is nearly always slow, and most large volumes have a primary on it. The controller noticed only a disk whose log
+writes averaged over 20 ms. It gave primaries to a node with 50 ms of network delay (K312), and left them on one that lost 2% of its
+packets (K313). `bench/tail.py` showed commit p99s of about 150 ms with that loss, and 23 ms with pauses of 20 ms, without one handover.
+
+## Who measures
+
+| Option | Verdict |
+| --- | --- |
+| Clients report their latency for each primary | Not built. A reaction within 5 s needs a report each second from 24,000 clients. They stop seeing a node once its primaries have moved, and their own links must be discounted |
+| Primaries time their appends | Not built. That includes queueing, bulk records and any deliberate deferral of the third copy, and says nothing about an idle node that is about to get primaries |
+| Control threads time their pings | Not built. They use another thread and another connection than commits, so they miss a starved shard, and the wait behind a lost segment |
+| **Shards probe their peers on the lane of commits, and sample their own log and timer** | Built. The probe is `kBarrier`, which 0.2.0 answers too |
+
+A node sends 100 probes a second under load, whatever its number of peers. That is 1.6% of its packets at 2,000 writes/s, by calculation.
+The price of leaving clients out is that a link which is slow only between clients and a node goes unnoticed.
+
+## The baseline
+
+A probe has two ends. Among nine nodes, a slow one is in a sixth of each peer's samples, so the median of the nodes' p99s is as high as its own.
+A median over each node's links avoids that, but a link has about eight samples a second in a fleet, too few for a loss of 2%. So the
+samples are pooled, and the baseline has only those between the faster two thirds of the nodes. That also finds a whole slow rack out of three.
+
+One fixed percentile does not cover the faults: a delay moves every sample by a little, and loss moves a few by 200 ms. The test
+therefore runs at every power of two. [The controller's README](../src/controller/README.md#slow-nodes) has the rules.
+
+## False alarms
+
+Four healthy clusters ran beside builds, on 20 cores with a load average of 35 to 70. Each row is one run.
+
+| Rules | Time | Nodes marked slow: database mix on 3 nodes; on 9; on 3 with a real disk | Flood of one chunk, 4 nodes |
+| --- | --- | --- | --- |
+| Every finding weighs 1. A node's own load raises its limits in proportion | 60 s | 0; at least 1; 0 | 0 |
+| Findings below 8 ms weigh less, unless they cover half of the samples | 180 s | 0; 0; 0 | 6, as the flood's primary moved |
+| And own load raises the limits by its square | 70 s | 0; 0; 0 | 0 |
+
+All 44 findings of the mix in the second run were at 1 to 4 ms, and covered at most a quarter of the samples. A weight by the added mean
+latency was tried first: it took 6 s for a node that pauses for 20 of each 100 ms.
+
+**Handovers made nodes slow, which caused more handovers.** At 27,000 replicas a node, the target of the balancer stalled often enough to be marked, and lost
+its primaries again. A second node followed. So a lack of CPU time no longer counts just after many primaries have moved.
+
+## A slow backup
+
+Commits do not wait for it. Reads did: a primary asked the backup that had confirmed last, and the other only after 10 to 20 ms. With 1 ms of delay
+each way, the simulator's p99 stayed at 2.2 to 2.3 ms after the primaries had moved. A primary now switches if the other backup's probes take less than half
+as long, and that p99 is under 1 ms. Asking both always would double the messages of each read.
