@@ -39,7 +39,9 @@ METHODS = {
         19: READERS | CHUNKSERVERS,  # Open calls.
         **dict.fromkeys([50, 51, 57], CHUNKSERVERS),  # Register, heartbeat, exit.
         **dict.fromkeys([70, 71, 75, 84], READERS),  # Open, routes, use, volume info.
-        **dict.fromkeys([80, 81, 82, 83, 85, 86], ADMINISTRATORS),  # Other volume commands.
+        **dict.fromkeys([80, 81, 82, 83, 85, 86, 87], ADMINISTRATORS),  # Other volume commands.
+        116: READERS,  # Publish a reader's state.
+        117: WRITERS,  # List those states.
         **dict.fromkeys([90, 91, 92, 93, 94, 100, 101, 110, 111, 121], ADMINISTRATORS),
         60: CHUNKSERVERS,  # A starting peer's message.
         104: CHUNKSERVERS,  # Check that the node is not running.
