@@ -1,12 +1,12 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <array>
 #include <deque>
 
 #include "base/ids.h"
+#include "base/pooled_containers.h"
 #include "base/product_limits.h"
 
 namespace cleat {
@@ -35,13 +35,13 @@ class CommitTracker {
   SeqList MarkDurable(size_t member, Seq durable_seq, Seq contiguous_seq);
 
  private:
-  using HolderMap = absl::btree_map<Seq, uint8_t>;
+  using HolderMap = PooledMap<Seq, uint8_t>;
 
   HolderMap::iterator AddHolder(HolderMap::iterator entry, size_t member, SeqList& committed);
   void AdvanceStableSeq();
 
   Seq stable_seq_;
-  std::deque<uint64_t> unstable_sizes_;
+  std::deque<uint64_t, FreeListAllocator<uint64_t>> unstable_sizes_;
   uint64_t unstable_bytes_ = 0;
   HolderMap holders_;  // For each uncommitted record, a bit mask of members.
   std::array<Seq, kReplicaCount> contiguous_seqs_{};

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include "base/byte_range.h"
 #include "base/check.h"
+#include "base/pooled_containers.h"
 
 namespace cleat {
 
@@ -27,7 +26,7 @@ class InFlightWindow {
   }
 
  private:
-  absl::btree_map<uint64_t, uint64_t> begin_by_end_;
+  PooledMap<uint64_t, uint64_t> begin_by_end_;
 };
 
 }  // namespace cleat

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
 #include <optional>
 #include <string>
 #include <string_view>
 
+#include "base/pooled_containers.h"
 #include "replication/record.h"
 
 namespace cleat {
@@ -36,7 +35,7 @@ class RequestTable {
  private:
   WriterEpoch writer_epoch_;
   RequestId completed_below_ = 0;
-  absl::btree_set<RequestId> applied_;  // Only IDs at or above `completed_below_`.
+  PooledSet<RequestId> applied_;  // Only IDs at or above `completed_below_`.
 };
 
 }  // namespace cleat

@@ -20,7 +20,7 @@ ByteRange GetConflictRange(const RecordHeader& header) {
 
 }  // namespace
 
-void Sequencer::Waiters::Add(ResultCallback callback) {
+void Sequencer::Waiters::Add(ResultCallback&& callback) {
   if (callbacks_.size() == kMaxWaitersPerRequest) {
     callbacks_.front()(Status(StatusCode::kUnavailable, "superseded by a retry"));
     callbacks_.erase(callbacks_.begin());
@@ -42,7 +42,7 @@ Sequencer::Sequencer(Host& host, ByteBudget& waiting_budget, Epoch epoch, Seq la
       highest_fence_(requests_.GetWriterEpoch()),
       commits_(last_seq) {}
 
-void Sequencer::Submit(Submission submission) {
+void Sequencer::Submit(Submission&& submission) {
   const RecordHeader& header = submission.record.header;
   if (header.type == RecordType::kFence) {
     if (const Status status = CheckFenceOwner(submission); !status.ok()) {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <map>
@@ -9,6 +7,7 @@
 
 #include "base/byte_budget.h"
 #include "base/callback.h"
+#include "base/pooled_containers.h"
 #include "replication/commit_tracker.h"
 #include "replication/in_flight_window.h"
 #include "replication/request_table.h"
@@ -49,7 +48,7 @@ class Sequencer {
   Sequencer(Host& host, ByteBudget& waiting_budget, Epoch epoch, Seq last_seq,
             RequestTable requests);
 
-  void Submit(Submission submission);
+  void Submit(Submission&& submission);
   // See CommitTracker::MarkDurable.
   void MarkDurable(size_t member, Seq durable_seq, Seq contiguous_seq);
   void RetryWaiting();
@@ -72,7 +71,7 @@ class Sequencer {
   // The copies of one request that await its result.
   class Waiters {
    public:
-    void Add(ResultCallback callback);
+    void Add(ResultCallback&& callback);
     void Finish(const Result<Acknowledgment>& result);
 
    private:
@@ -119,8 +118,8 @@ class Sequencer {
   uint64_t fence_token_ = 0;  // Of the fence that raised `highest_fence_` in this epoch, if any.
   CommitTracker commits_;
   InFlightWindow window_;
-  absl::btree_map<Seq, Uncommitted> uncommitted_;
-  absl::flat_hash_map<RequestKey, Seq> uncommitted_by_key_;
+  PooledMap<Seq, Uncommitted> uncommitted_;
+  PooledMap<RequestKey, Seq> uncommitted_by_key_;
   std::map<RequestKey, Request> waiting_;
 };
 

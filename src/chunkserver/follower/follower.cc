@@ -45,8 +45,8 @@ StatusMessage BuildStatus(const Replica& replica, Epoch epoch) {
           .has_damaged_blocks = replica.HasDamagedImage()};
 }
 
-void Follower::HandleAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message,
-                            BlockCrcs block_crcs) {
+void Follower::HandleAppend(const std::shared_ptr<Channel>& channel,
+                            Packet<AppendMessage>&& message, BlockCrcs&& block_crcs) {
   Record record{.header = message.body.record,
                 .payload = std::move(message.payload),
                 .block_crcs = std::move(block_crcs),
@@ -68,7 +68,7 @@ void Follower::HandleAppend(const std::shared_ptr<Channel>& channel, Packet<Appe
   const Status capacity = must_queue ? Status(StatusCode::kUnavailable) : CheckCapacity(record);
   if (capacity.ok()) {
     if (record.header.seq <= received_seq_ + 1) ++ordered_append_count_;
-    appends_.Add(AppendRecord(channel, std::move(record)));
+    AppendRecord(channel, std::move(record));
   } else if (capacity.code() != StatusCode::kUnavailable) {
     SendStatus(*channel, 0);
   } else if (auto reservation =
@@ -175,20 +175,41 @@ Status Follower::CheckCapacity(const Record& record) {
       blocks_later_records ? LogPriority::kRequired : GetLogPriority(record.work_class));
 }
 
-Task<> Follower::AppendRecord(std::shared_ptr<Channel> channel, Record record) {
+void Follower::AppendRecord(const std::shared_ptr<Channel>& channel, Record&& record) {
   CLEAT_CHECK(record.header.epoch == epoch_ && replica_.IsFollowing(epoch_));  // W3
   const Seq seq = record.header.seq;
-  const Instant start_time = replica_.GetContext().Now();
-  if (!(co_await replica_.GetRecordLog().Append(std::move(record))).ok()) co_return;
+  const RecordPresence presence = replica_.GetRecordLog().StartAppend(std::move(record));
+  if (presence == RecordPresence::kPending) {
+    pending_records_.insert_or_assign(seq, PendingRecord{channel, replica_.GetContext().Now()});
+  } else if (presence == RecordPresence::kDurable) {
+    QueueAcknowledgment(channel, seq);
+  }
+}
+
+void Follower::HandleDurableRecord(const RecordHeader& header) {
+  const auto pending = pending_records_.find(header.seq);
+  if (header.epoch != epoch_ || pending == pending_records_.end()) return;
+  ShardContext& context = replica_.GetContext();
+  context.metrics.log_latency.Record(context.Now() - pending->second.start_time);
+  QueueAcknowledgment(std::move(pending->second.channel), header.seq);
+  pending_records_.erase(pending);
+}
+
+void Follower::QueueAcknowledgment(std::shared_ptr<Channel> channel, Seq seq) {
+  unacknowledged_records_.emplace_back(std::move(channel), seq);
+  replica_.GetContext().acknowledgments.AddUntilYield(acknowledgment_);
+}
+
+void Follower::SendAcknowledgments() {
   const ReplicaState& state = replica_.GetState();
   const bool is_image_consistent = state.contiguous_seq >= state.image_valid_at;  // C4
-  // The first record of a log batch usually acknowledges the others too, through the prefix.
-  if (seq > acknowledged_prefix_ || state.contiguous_seq > acknowledged_prefix_) {
+  for (const auto& [channel, seq] : unacknowledged_records_) {
+    // The first record of a log batch usually acknowledges the others too, through the prefix.
+    if (seq <= acknowledged_prefix_ && state.contiguous_seq <= acknowledged_prefix_) continue;
     acknowledged_prefix_ = state.contiguous_seq;
     SendStatus(*channel, is_image_consistent ? seq : 0);
   }
-  ShardContext& context = replica_.GetContext();
-  context.metrics.log_latency.Record(context.Now() - start_time);
+  unacknowledged_records_.clear();
 }
 
 // Two primaries may each have admitted a record that leaves no room for the other's. Neither can be
@@ -231,7 +252,7 @@ Task<> Follower::DrainBacklog() {
            (is_recent && sync_.IsCopying() && !replica_.GetState().IsPartial()))) {
         break;
       }
-      if (capacity.ok()) appends_.Add(AppendRecord(entry.channel, std::move(entry.record)));
+      if (capacity.ok()) AppendRecord(entry.channel, std::move(entry.record));
       backlog_.pop_front();
     }
     if (!backlog_.empty() && context.Now() - backlog_.front().arrival_time >= kLateReplyTime &&

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <deque>
 #include <memory>
 
+#include "base/pooled_containers.h"
 #include "chunkserver/catch_up/log_sync.h"
 
 namespace cleat {
@@ -16,8 +19,10 @@ class Follower {
       : replica_(replica), epoch_(epoch), sync_(replica, epoch) {}
 
   // The caller has verified the payload's checksum.
-  void HandleAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message,
-                    BlockCrcs block_crcs);
+  void HandleAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage>&& message,
+                    BlockCrcs&& block_crcs);
+  // See RecordLog::SetDurabilityHandler.
+  void HandleDurableRecord(const RecordHeader& header);
   void HandleStart(const std::shared_ptr<Channel>& channel, const Packet<StartMessage>& message);
   void HandleProbe(const std::shared_ptr<Channel>& channel, const Packet<ProbeMessage>& message);
   // Sends a status that the primary has not asked for, if a primary is known.
@@ -31,11 +36,18 @@ class Follower {
     Instant arrival_time;
   };
 
+  struct PendingRecord {
+    std::shared_ptr<Channel> channel;
+    Instant start_time;
+  };
+
   // Every record through the result is logged or on its way to the disk.
   Seq AdvanceReceivedSeq();
   bool IsWithinDistance(const RecordHeader& header) const;
   Status CheckCapacity(const Record& record);
-  Task<> AppendRecord(std::shared_ptr<Channel> channel, Record record);
+  void AppendRecord(const std::shared_ptr<Channel>& channel, Record&& record);
+  void QueueAcknowledgment(std::shared_ptr<Channel> channel, Seq seq);
+  void SendAcknowledgments();
   bool MayUseReserve(const BacklogEntry& entry) const;
   Task<> DrainBacklog();
   Task<> AppendBacklogOutsideLog();
@@ -57,12 +69,14 @@ class Follower {
   Seq rejoin_seq_ = UINT64_MAX;  // See RejoinTarget.
   Seq expected_seq_ = 0;
   Seq acknowledged_prefix_ = 0;  // The last `contiguous_seq` that an append reported.
+  PooledMap<Seq, PendingRecord> pending_records_;  // On their way to the disk.
+  absl::InlinedVector<std::pair<std::shared_ptr<Channel>, Seq>, 2> unacknowledged_records_;
+  BatchQueue::Entry acknowledgment_{[this] { SendAcknowledgments(); }};
   std::deque<BacklogEntry> backlog_;
   LogSync sync_;
   Task<> sync_task_;
   Task<> floor_task_;
   Task<> drain_task_;
-  TaskGroup appends_;
 };
 
 // Returns the state of `replica`, in answer to a message of `epoch`.

@@ -1,69 +1,69 @@
 #pragma once
 
+#include <memory>
+
 #include "chunkserver/shard/shard_context.h"
 
 namespace cleat {
 
 // The obligation to answer one client request. If it is destroyed unanswered, because the primary
-// has stopped, it answers kNotPrimary so that the client need not wait for a timeout.
+// has stopped, it answers kNotPrimary so that the client need not wait for a timeout. It is one
+// pointer, so a Callback can capture it without an allocation. It is empty after the answer.
 class ClientReply {
  public:
   // A successful response is recorded in `latency`, unless that is null.
   ClientReply(Responder responder, ShardContext& context, BucketCounts* latency)
-      : responder_(std::move(responder)),
-        context_(context),
-        latency_(latency),
-        received_at_(context.Now()) {}
-  ClientReply(ClientReply&& other) noexcept
-      : responder_(std::exchange(other.responder_, {})),
-        context_(other.context_),
-        latency_(other.latency_),
-        received_at_(other.received_at_),
-        ticket_(std::move(other.ticket_)) {}
+      : state_(new State{{}, std::move(responder), context, latency, context.Now()}) {}
+  ClientReply(ClientReply&&) = default;
   ~ClientReply() {
-    if (responder_.GetChannel()) SendStatus(Status(StatusCode::kNotPrimary));
+    if (state_) SendStatus(Status(StatusCode::kNotPrimary));
   }
 
-  const Channel& GetChannel() const { return *responder_.GetChannel(); }
+  const Channel& GetChannel() const { return *state_->responder.GetChannel(); }
 
-  bool IsAbandoned() const { return responder_.IsAbandoned(); }
+  bool IsAbandoned() const { return state_->responder.IsAbandoned(); }
   // Whether it is a read or a write, and so part of the load.
-  bool IsDataRequest() const { return latency_ != nullptr; }
-  Instant GetReceiveTime() const { return received_at_; }
+  bool IsDataRequest() const { return state_->latency != nullptr; }
+  // Whether the client has sent it as foreground work.
+  bool RequestsPriority() const { return GetChannel().GetWorkClass() == WorkClass::kForeground; }
+  Instant GetReceiveTime() const { return state_->received_at; }
 
-  // Counts the request in `budget` until the answer, and returns whether it is foreground work. Its
-  // client must have sent it as such.
+  // Counts the request in `budget` until the answer, and returns whether it is foreground work.
   bool AcquirePriority(PriorityBudget& budget, RequestShape shape) {
-    if (GetChannel().GetWorkClass() == WorkClass::kForeground) ticket_ = budget.AddRequest(shape);
-    return ticket_.is_foreground;
+    if (RequestsPriority()) state_->ticket = budget.AddRequest(shape);
+    return state_->ticket.is_foreground;
   }
 
   void SendStatus(const Status& status) {
-    std::exchange(responder_, {}).SendStatus(status);
+    state_->responder.SendStatus(status);
     RecordOutcome(status.ok());
   }
 
   template <typename Body>
   void SendResponse(Packet<Body> packet) {
-    std::exchange(responder_, {}).SendResponse(std::move(packet));
+    state_->responder.SendResponse(std::move(packet));
     RecordOutcome(true);
   }
 
  private:
+  struct State : FreeListAllocated {
+    Responder responder;
+    ShardContext& context;
+    BucketCounts* latency;
+    Instant received_at;
+    PriorityBudget::Ticket ticket;
+  };
+
   void RecordOutcome(bool is_success) {
-    ticket_ = {};
+    const std::unique_ptr<State> state = std::move(state_);
     if (!is_success) {
-      ++context_.metrics.failed_request_count;
-    } else if (latency_ != nullptr) {
-      latency_->Record(context_.Now() - received_at_);
+      ++state->context.metrics.failed_request_count;
+    } else if (state->latency != nullptr) {
+      state->latency->Record(state->context.Now() - state->received_at);
     }
   }
 
-  Responder responder_;
-  ShardContext& context_;
-  BucketCounts* latency_;
-  Instant received_at_;
-  PriorityBudget::Ticket ticket_;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace cleat

@@ -22,6 +22,7 @@ class FollowerLink {
   const Member& GetMember() const { return member_; }
   const ReplicaAddress& GetAddress() const { return address_; }
   const std::shared_ptr<Channel>& GetChannel(Lane lane) const { return lanes_->GetChannel(lane); }
+  PiggybackQueue& GetPiggybackQueue() const { return lanes_->GetPiggybackQueue(); }
   // The latest status, or zeros.
   const StatusMessage& GetStatus() const { return status_; }
   bool IsVoter() const { return is_voter_; }

@@ -23,7 +23,6 @@ Primary::Primary(Replica& replica, Epoch epoch, const Grant& grant)
       progress_time_(context_.Now()),
       request_time_(progress_time_ - kIdlePeriod),
       sync_(replica, epoch),
-      timer_(context_.runtime.clock),
       recovery_(Recover(grant)) {
   UpdateGrant(grant);
 }
@@ -64,18 +63,18 @@ void Primary::Release(const Status& reason) {
       "chunk {}: released epoch {}: {}", replica_.GetChunk(), epoch_, reason);
   recovery_ = {};
   witness_ = {};
-  timer_.Cancel();
+  poll_.Cancel();
   serving_.reset();
   held_requests_.clear();
   log_.reset();
   SetPhase(PrimaryPhase::kReleased);
 }
 
-ServingPrimary* Primary::AcceptRequest(uint64_t payload_bytes, bool is_data_request) {
+ServingPrimary* Primary::AcceptRequest(uint64_t payload_bytes, const ClientReply& reply) {
   if (phase_ == PrimaryPhase::kReleased) return nullptr;
-  if (is_data_request) ++request_count_;
+  if (reply.IsDataRequest()) ++request_count_;
   request_bytes_ += payload_bytes;
-  request_time_ = context_.Now();
+  request_time_ = reply.GetReceiveTime();
   SchedulePoll(kRequestTickInterval);
   return serving_.get();
 }
@@ -273,11 +272,13 @@ void Primary::SetPhase(PrimaryPhase phase) {
 }
 
 void Primary::SchedulePoll(Duration interval) {
-  if (timer_.IsPending() && poll_interval_ <= interval) return;
+  if (poll_.IsQueued() && poll_interval_ <= interval) return;
   poll_interval_ = interval;
   // Aligned, so that one wake-up serves all the chunks of the shard.
   const Duration phase = (context_.Now().time_since_epoch() % interval + interval) % interval;
-  timer_.Start(interval - phase, [this] { Poll(); });
+  poll_.Cancel();
+  BatchQueue& polls = interval == kIdlePollInterval ? context_.idle_polls : context_.busy_polls;
+  polls.AddWithDelay(poll_, interval - phase);
 }
 
 void Primary::Poll() {
@@ -292,8 +293,8 @@ void Primary::Poll() {
   AdvancePhase();
   if (phase_ == PrimaryPhase::kReleased) return;
   const bool is_settled = log_ && PollFollowers(now);
-  if (!serving_ || serving_->IsBusy() || now - request_time_ < kIdlePeriod ||
-      now - progress_time_ < kIdlePeriod) {
+  if (!serving_ || serving_->IsBusy() || now - progress_time_ < kIdlePeriod ||
+      (now - request_time_ < kIdlePeriod && !group_.IsReplicatedThrough(serving_->GetLastSeq()))) {
     SchedulePoll(kRequestTickInterval);
   } else if (!is_settled) {
     SchedulePoll(kIdlePollInterval);

@@ -24,11 +24,15 @@ class Primary {
 
   // Returns the object that serves a client request, or null if there is none yet. Only a read or a
   // write counts as load.
-  ServingPrimary* AcceptRequest(uint64_t payload_bytes, bool is_data_request);
+  ServingPrimary* AcceptRequest(uint64_t payload_bytes, const ClientReply& reply);
   // Runs `request` once the primary serves. Destroys it instead if that will not happen, or if too
   // many requests are waiting.
   void HoldRequest(uint64_t payload_bytes, Request request);
 
+  // See RecordLog::SetDurabilityHandler.
+  void HandleDurableRecord(const RecordHeader& header) {
+    if (serving_ && header.epoch == epoch_) serving_->HandleLocalWrite(header.seq);
+  }
   void HandleStatus(const Packet<StatusMessage>& message);
   void HandleConfirmed(const Packet<ConfirmMessage>& message);
   void HandleWitnessReport(WitnessReport report);
@@ -107,7 +111,7 @@ class Primary {
   WitnessExchange witness_;
   std::unique_ptr<ServingPrimary> serving_;
   Duration poll_interval_{};
-  Timer timer_;
+  BatchQueue::Entry poll_{[this] { Poll(); }};
   Task<> recovery_;
   Task<> handover_;
 };

@@ -7,14 +7,7 @@
 
 namespace cleat {
 
-Task<> ReadConfirmer::Confirm() {
-  Task<> confirmed = pending_.emplace_back().GetTask();
-  if (!sender_.IsRunning()) sender_ = SendAfterYield();
-  return confirmed;
-}
-
-Task<> ReadConfirmer::SendAfterYield() {
-  co_await executor_.Yield();
+uint64_t ReadConfirmer::StartRound(Instant now) {
   const auto voters = group_.GetVoters();
   const size_t other_index = (preferred_voter_ + 1) % voters.size();
   const FollowerLink& preferred = *voters[preferred_voter_];
@@ -23,22 +16,29 @@ Task<> ReadConfirmer::SendAfterYield() {
       (other.IsInSync() && 2 * other.GetProbeLatency() < preferred.GetProbeLatency())) {
     preferred_voter_ = other_index;
   }
-  SendRound(*voters[preferred_voter_]);
+  voters[preferred_voter_]->GetPiggybackQueue().AddEntry(sender_, now);
+  return ++last_round_;
+}
+
+void ReadConfirmer::CallWhenConfirmed(uint64_t round, Callback<> callback) {
+  if (round <= confirmed_round_) return callback();
+  callbacks_.emplace(round, std::move(callback));
 }
 
 void ReadConfirmer::HandleConfirmed(const ConfirmMessage& message) {
   const std::optional<size_t> index = group_.FindLink(message.address.replica_id);
-  if (!index || *index >= group_.GetVoters().size() || message.round > GetLastRound()) return;
-  for (; confirmed_round_ < message.round; ++confirmed_round_) {
-    pending_.front().Set();
-    pending_.pop_front();
-    preferred_voter_ = *index;
-    late_poll_count_ = 0;
+  if (!index || *index >= group_.GetVoters().size() || message.round > last_round_) return;
+  if (message.round <= confirmed_round_) return;
+  confirmed_round_ = message.round;
+  preferred_voter_ = *index;
+  late_poll_count_ = 0;
+  while (!callbacks_.empty() && callbacks_.begin()->first <= confirmed_round_) {
+    callbacks_.extract(callbacks_.begin()).mapped()();
   }
 }
 
 void ReadConfirmer::Poll() {
-  if (confirmed_round_ >= std::exchange(last_round_at_poll_, GetLastRound())) return;
+  if (confirmed_round_ >= std::exchange(last_round_at_poll_, last_round_)) return;
   ++late_poll_count_;
   if (std::has_single_bit(late_poll_count_) || late_poll_count_ % kMaxPollsPerConfirmation == 0) {
     CLEAT_COVER("confirmation_repeated");
@@ -50,7 +50,7 @@ void ReadConfirmer::Poll() {
 
 void ReadConfirmer::SendRound(const FollowerLink& voter) const {
   SendNotification(*voter.GetChannel(Lane::kForeground), kConfirm,
-                   {{voter.GetAddress(), GetLastRound()}});
+                   {{voter.GetAddress(), last_round_}});
 }
 
 }  // namespace cleat

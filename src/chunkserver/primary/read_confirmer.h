@@ -1,7 +1,6 @@
 #pragma once
 
-#include <deque>
-
+#include "base/pooled_containers.h"
 #include "chunkserver/primary/replica_group.h"
 
 namespace cleat {
@@ -11,32 +10,31 @@ namespace cleat {
 // late.
 class ReadConfirmer {
  public:
-  ReadConfirmer(Executor& executor, const ReplicaGroup& group)
-      : executor_(executor), group_(group) {}
+  explicit ReadConfirmer(const ReplicaGroup& group) : group_(group) {}
 
-  // Completes when a backup confirms a round that was sent after this call. The calls of one loop
-  // iteration share a message.
-  Task<> Confirm();
+  // Returns a new round, which is sent later. Rounds that are unsent at once share a message.
+  uint64_t StartRound(Instant now);
+  // Calls `callback` once a backup has confirmed `round`, or inline if one has. Round zero counts
+  // as confirmed. A round has at most one callback.
+  void CallWhenConfirmed(uint64_t round, Callback<> callback);
   void HandleConfirmed(const ConfirmMessage& message);
   // Call periodically. Asks both backups again if a round has been open since the previous call,
   // at intervals that double while none is confirmed.
   void Poll();
-  bool HasPending() const { return !pending_.empty(); }
+  bool HasPending() const { return confirmed_round_ < last_round_; }
   uint64_t GetConfirmedRound() const { return confirmed_round_; }
 
  private:
-  Task<> SendAfterYield();
   void SendRound(const FollowerLink& voter) const;
-  uint64_t GetLastRound() const { return confirmed_round_ + pending_.size(); }
 
-  Executor& executor_;
   const ReplicaGroup& group_;
   size_t preferred_voter_ = 0;
   uint64_t confirmed_round_ = 0;
+  uint64_t last_round_ = 0;
   uint64_t last_round_at_poll_ = 0;
-  uint64_t late_poll_count_ = 0;  // Since the last confirmation.
-  std::deque<Promise<>> pending_;
-  Task<> sender_;
+  uint64_t late_poll_count_ = 0;               // Since the last confirmation.
+  PooledMap<uint64_t, Callback<>> callbacks_;  // By round.
+  BatchQueue::Entry sender_{[this] { SendRound(*group_.GetVoters()[preferred_voter_]); }};
 };
 
 }  // namespace cleat

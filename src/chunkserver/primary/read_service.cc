@@ -5,7 +5,6 @@
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "chunkserver/shard/payload_verifier.h"
-#include "rpc/client_messages.h"
 #include "rpc/disk_latency.h"
 
 namespace cleat {
@@ -18,14 +17,15 @@ bool NeedsConfirmation(const ShardContext& context) {
 }  // namespace
 
 void ReadService::Read(ByteRange range, ClientReply reply) {
-  if (auto reservation = ReserveMemory(range.length, reply)) {
-    tasks_.Add(ServeRead(range, std::move(reply), std::move(reservation)));
+  if (auto read = AdmitRead(range, range.length, std::move(reply))) {
+    tasks_.Add(ReadLocalReplica(std::move(read)));
   }
 }
 
 void ReadService::FindLeadingRun(ByteRange range, ClientReply reply) {
-  if (auto reservation = ReserveMemory(0, reply)) {
-    tasks_.Add(ServeLeadingRun(range, std::move(reply), std::move(reservation)));
+  if (auto read = AdmitRead(range, 0, std::move(reply))) {
+    const uint64_t round = read->round;
+    confirmer_.CallWhenConfirmed(round, [this, read = std::move(read)] { SendLeadingRun(*read); });
   }
 }
 
@@ -53,21 +53,28 @@ bool ReadService::IsBusy() const {
          read_counts_[0].total + read_counts_[1].total > 0;
 }
 
-ByteBudget::Reservation ReadService::ReserveMemory(uint64_t payload_bytes, ClientReply& reply) {
+std::unique_ptr<ReadService::PendingRead> ReadService::AdmitRead(ByteRange range,
+                                                                 uint64_t payload_bytes,
+                                                                 ClientReply reply) {
   auto reservation = context_.reads.TryReserve(std::min(payload_bytes, kMaxSmallPayloadBytes));
   if (!reservation) {
     reply.SendStatus(Status(StatusCode::kOverloaded, "too many reads are in progress"));
+    return nullptr;
   }
-  return reservation;
+  const Instant now = context_.Now();
+  const uint64_t round = NeedsConfirmation(context_) ? confirmer_.StartRound(now) : 0;
+  return std::unique_ptr<PendingRead>(
+      new PendingRead{{}, range, std::move(reply), std::move(reservation), round, now});
 }
 
-Task<> ReadService::ServeRead(ByteRange range, ClientReply reply,
-                              ByteBudget::Reservation /*reservation*/) {
-  const Task<> confirmed = NeedsConfirmation(context_) ? confirmer_.Confirm() : Task<>();
-  const Instant arrival_time = context_.Now();
-  Semaphore::Permit permit;
-  if (range.length > kMaxSmallPayloadBytes) {
-    permit = co_await context_.bulk_read_bytes.Acquire(range.length);
+Task<> ReadService::ReadLocalReplica(std::unique_ptr<PendingRead> read) {
+  const ByteRange range = read->range;
+  ClientReply& reply = read->reply;
+  const Instant arrival_time = read->start_time;
+  const bool is_bulk = range.length > kMaxSmallPayloadBytes;
+  if (is_bulk) {
+    read->bulk_permit = co_await context_.bulk_read_bytes.Acquire(range.length);
+    read->start_time = context_.Now();
   }
   if (reply.IsAbandoned()) co_return reply.SendStatus(Status(StatusCode::kCancelled));
   // A client with this much unread gets no more data until it has read some.
@@ -75,74 +82,86 @@ Task<> ReadService::ServeRead(ByteRange range, ClientReply reply,
     reply.SendStatus(Status(StatusCode::kOverloaded, "earlier responses are still unread"));
     co_return;
   }
-  const Instant start_time = context_.Now();
-  const bool is_foreground = !permit && reply.GetChannel().GetWorkClass() == WorkClass::kForeground;
-  Result<Buffer> data =
-      co_await ReadWithRepair(range, is_foreground ? WorkClass::kForeground : WorkClass::kBacklog);
+  const WorkClass work_class =
+      !is_bulk && reply.RequestsPriority() ? WorkClass::kForeground : WorkClass::kBacklog;
+  Result<Buffer> data = co_await ReadOnce(range, work_class);
+  if (!data.ok()) data = co_await RepairAndRead(range, work_class, data.status());
+  if (!data.ok()) co_return reply.SendStatus(data.status());
   const Instant read_time = context_.Now();
-  if (!data.ok()) {
-    reply.SendStatus(data.status());
-    co_return;
+  replica_.GetVolume().waits.primary.Add(PrimaryWait::kDisk, read_time - arrival_time);
+  Packet<ReadResponse>& response = read->response;
+  response.trailer = EncodeDiskLatency(read_time - std::exchange(read->start_time, read_time));
+  response.payload = *std::move(data);
+  if (is_bulk) {
+    response.body.payload_crc =
+        co_await ComputeCrc32cInSlices(context_.runtime.executor, response.payload);
+    read->start_time = context_.Now();
+  } else {
+    response.body.payload_crc = ComputeCrc32c(response.payload.view());
   }
-  const uint32_t crc = co_await ComputeCrc32cInSlices(context_.runtime.executor, *data);
-  const Instant checksum_time = context_.Now();
-  if (NeedsConfirmation(context_)) co_await confirmed;
-  context_.metrics.read_bytes += range.length;
-  WaitTimes<PrimaryWait>& waits = replica_.GetVolume().waits.primary;
-  waits.Add(PrimaryWait::kDisk, read_time - arrival_time);
-  waits.Add(PrimaryWait::kReplication, context_.Now() - checksum_time);
-  ++waits.request_count;
-  reply.SendResponse(
-      Packet<ReadResponse>{{.payload_crc = crc, .writer_epoch = sequencer_.GetWriterEpoch()},
-                           *std::move(data),
-                           EncodeDiskLatency(read_time - start_time)});
+  const uint64_t round = read->round;
+  confirmer_.CallWhenConfirmed(round, [this, read = std::move(read)] { SendData(*read); });
 }
 
-Task<> ReadService::ServeLeadingRun(ByteRange range, ClientReply reply,
-                                    ByteBudget::Reservation /*reservation*/) {
-  if (NeedsConfirmation(context_)) co_await confirmer_.Confirm();
-  const Result<LeadingRun> run = replica_.GetReader().FindLeadingRun(range);
-  if (!run.ok()) co_return reply.SendStatus(Status(StatusCode::kUnavailable, "{}", run.status()));
-  reply.SendResponse(
-      Packet<LeadingRunResponse>{{run->length, run->is_hole, sequencer_.GetWriterEpoch()}});
+Task<Result<Buffer>> ReadService::ReadOnce(ByteRange range, WorkClass work_class) {
+  Task<Result<Buffer>> data = replica_.GetReader().Read(range, work_class);
+  return data.IsDone() ? std::move(data) : TrackDiskRead(std::move(data), work_class);
 }
 
-Task<Result<Buffer>> ReadService::ReadWithRepair(ByteRange range, WorkClass work_class) {
+Task<Result<Buffer>> ReadService::TrackDiskRead(Task<Result<Buffer>> data, WorkClass work_class) {
+  ReadCounts& counts = read_counts_[read_period_];
+  const uint32_t foreground_count = work_class == WorkClass::kForeground ? 1 : 0;
+  ++counts.total;
+  counts.foreground += foreground_count;
+  const absl::Cleanup end_read = [&counts, foreground_count] {  // The caller may cancel it.
+    --counts.total;
+    counts.foreground -= foreground_count;
+  };
+  co_return co_await data;
+}
+
+Task<Result<Buffer>> ReadService::RepairAndRead(ByteRange range, WorkClass work_class,
+                                                Status status) {
   bool has_failed_repair = false;
   // Each repair covers the first damaged step, so a large range may need several.
-  for (uint64_t attempts_left = kMaxFailedAttempts + range.length / kRepairStepBytes;;
+  for (uint64_t attempts_left = kMaxFailedAttempts + range.length / kRepairStepBytes;
+       attempts_left > 0 && status.code() == StatusCode::kCorruptData &&
+       !replica_.GetState().is_damaged;
        --attempts_left) {
-    ReadCounts& counts = read_counts_[read_period_];
-    const uint32_t foreground_count = work_class == WorkClass::kForeground ? 1 : 0;
-    ++counts.total;
-    counts.foreground += foreground_count;
-    absl::Cleanup end_read = [&counts, foreground_count] {  // The caller may cancel it.
-      --counts.total;
-      counts.foreground -= foreground_count;
-    };
-    Result<Buffer> data = co_await replica_.GetReader().Read(range, work_class);
-    std::move(end_read).Invoke();
-    if (data.ok()) co_return data;
-    Status status = data.status();
-    if (status.code() == StatusCode::kCorruptData && !replica_.GetState().is_damaged &&
-        attempts_left > 0) {
-      CLEAT_COVER("read_found_damage");
-      status = co_await repairer_.RepairLocal(range);
-      if (status.ok()) continue;
+    CLEAT_COVER("read_found_damage");
+    status = co_await repairer_.RepairLocal(range);
+    if (status.code() == StatusCode::kCorruptData) {
       // The block stays damaged, but the repair may have brought these bytes as fragments (V5).
-      if (status.code() == StatusCode::kCorruptData && attempts_left > 1 &&
-          !std::exchange(has_failed_repair, true))
-        continue;
-      if (status.code() == StatusCode::kCorruptData) co_return status;
+      if (attempts_left == 1 || std::exchange(has_failed_repair, true)) co_return status;
+    } else if (status.code() == StatusCode::kNotFound) {
       // No other primary could serve it before a member returns.
-      if (status.code() == StatusCode::kNotFound) {
-        co_return Status(StatusCode::kUnavailable, "{}", status);
-      }
+      co_return Status(StatusCode::kUnavailable, "{}", status);
+    } else if (!status.ok()) {
+      break;
     }
-    // Another replica, or a later attempt, can serve it.
-    if (std::ranges::any_of(group_.GetVoters(), &FollowerLink::IsInSync)) failure_ = status;
-    co_return Status(StatusCode::kUnavailable, "{}", status);
+    Result<Buffer> data = co_await ReadOnce(range, work_class);
+    if (data.ok()) co_return data;
+    status = data.status();
   }
+  // Another replica, or a later attempt, can serve it.
+  if (std::ranges::any_of(group_.GetVoters(), &FollowerLink::IsInSync)) failure_ = status;
+  co_return Status(StatusCode::kUnavailable, "{}", status);
+}
+
+void ReadService::SendData(PendingRead& read) {
+  context_.metrics.read_bytes += read.range.length;
+  WaitTimes<PrimaryWait>& waits = replica_.GetVolume().waits.primary;
+  waits.Add(PrimaryWait::kReplication, context_.Now() - read.start_time);
+  ++waits.request_count;
+  read.response.body.writer_epoch = sequencer_.GetWriterEpoch();
+  read.reply.SendResponse(std::move(read.response));
+}
+
+void ReadService::SendLeadingRun(PendingRead& read) {
+  const Result<LeadingRun> run = replica_.GetReader().FindLeadingRun(read.range);
+  if (!run.ok()) return read.reply.SendStatus(Status(StatusCode::kUnavailable, "{}", run.status()));
+  read.reply.SendResponse(
+      Packet<LeadingRunResponse>{{run->length, run->is_hole, sequencer_.GetWriterEpoch()}});
 }
 
 }  // namespace cleat

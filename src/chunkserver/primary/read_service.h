@@ -6,6 +6,7 @@
 #include "chunkserver/primary/client_reply.h"
 #include "chunkserver/primary/read_confirmer.h"
 #include "chunkserver/scrub/damage_repairer.h"
+#include "rpc/client_messages.h"
 
 namespace cleat {
 
@@ -20,7 +21,7 @@ class ReadService {
         group_(group),
         sequencer_(sequencer),
         repairer_(repairer),
-        confirmer_(context_.runtime.executor, group) {}
+        confirmer_(group) {}
 
   // The caller has checked the lease.
   void Read(ByteRange range, ClientReply reply);
@@ -39,12 +40,29 @@ class ReadService {
     uint32_t foreground = 0;
   };
 
-  // Answers `reply` and returns null if the shard has no memory for the read.
-  ByteBudget::Reservation ReserveMemory(uint64_t payload_bytes, ClientReply& reply);
-  // Reads the local replica without a confirmation. Fails with kCorruptData or kUnavailable.
-  Task<Result<Buffer>> ReadWithRepair(ByteRange range, WorkClass work_class);
-  Task<> ServeRead(ByteRange range, ClientReply reply, ByteBudget::Reservation reservation);
-  Task<> ServeLeadingRun(ByteRange range, ClientReply reply, ByteBudget::Reservation reservation);
+  struct PendingRead : FreeListAllocated {
+    ByteRange range;
+    ClientReply reply;
+    ByteBudget::Reservation reservation;
+    uint64_t round = 0;  // See ReadConfirmer.
+    Instant start_time;  // Of the present step: the local read, or the wait for the confirmation.
+    Semaphore::Permit bulk_permit;
+    Packet<ReadResponse> response;
+  };
+
+  // Answers `reply` and returns null if the shard has no memory for `payload_bytes`.
+  std::unique_ptr<PendingRead> AdmitRead(ByteRange range, uint64_t payload_bytes,
+                                         ClientReply reply);
+  // Suspends only for the disk, or if the read is large.
+  Task<> ReadLocalReplica(std::unique_ptr<PendingRead> read);
+  Task<Result<Buffer>> ReadOnce(ByteRange range, WorkClass work_class);
+  // Includes `data` in `read_counts_` until it completes.
+  Task<Result<Buffer>> TrackDiskRead(Task<Result<Buffer>> data, WorkClass work_class);
+  // Continues a read that has failed with `status`. Fails with kCorruptData or kUnavailable.
+  Task<Result<Buffer>> RepairAndRead(ByteRange range, WorkClass work_class, Status status);
+  // Both require the confirmation of `read.round`.
+  void SendData(PendingRead& read);
+  void SendLeadingRun(PendingRead& read);
 
   Replica& replica_;
   ShardContext& context_;

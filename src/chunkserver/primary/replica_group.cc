@@ -73,6 +73,13 @@ bool ReplicaGroup::HasMissingVoter(Instant now) const {
              [&](const Link& voter) { return voter->IsLost() || !voter->IsResponsive(now); });
 }
 
+bool ReplicaGroup::IsReplicatedThrough(Seq seq) const {
+  return std::ranges::all_of(links_, [seq](const Link& link) {
+    return link->IsInSync() && link->GetStatus().contiguous_seq >= seq &&
+           link->GetStatus().is_low_on_space == 0;
+  });
+}
+
 bool ReplicaGroup::HasSpace(Instant now) const {
   size_t low_count = replica_.GetContext().store.IsLowOnSpace() ? 1 : 0;
   size_t absent_count = 0;
@@ -138,8 +145,7 @@ bool ReplicaGroup::ShouldDeferAppend(FollowerLink& link, Lane lane, Instant now)
 }
 
 Duration ReplicaGroup::GetQuorumDiskLatency(Instant now) const {
-  std::array<Duration, kReplicaCount> latencies = {
-      replica_.GetContext().store.GetStats().backlog_write_latency};
+  std::array<Duration, kReplicaCount> latencies = {replica_.GetContext().SampleDiskLatency(now)};
   const Duration highest =
       std::max({latencies[0], GetVoters()[0]->GetDiskLatency(), GetVoters()[1]->GetDiskLatency()});
   for (size_t index = 1; index < kReplicaCount; ++index) {

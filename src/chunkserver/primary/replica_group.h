@@ -35,6 +35,8 @@ class ReplicaGroup {
   bool HasAvailableVoter(Instant now) const;
   // Whether a voter is lost or does not answer.
   bool HasMissingVoter(Instant now) const;
+  // Whether every follower is in sync, has disk space, and has acknowledged the log through `seq`.
+  bool IsReplicatedThrough(Seq seq) const;
   // Whether a quorum, counting this replica, has disk space for more writes.
   bool HasSpace(Instant now) const;
   // Returns null unless exactly one voter is low on space.

@@ -34,7 +34,7 @@ ServingPrimary::ServingPrimary(Replica& replica, Epoch epoch, const ReplicaGroup
   damage_repairer_.ScheduleRepairs();
 }
 
-void ServingPrimary::Submit(Submission submission, ClientReply reply) {
+void ServingPrimary::Submit(Submission&& submission, ClientReply reply) {
   Record& record = submission.record;
   if (record.header.type != RecordType::kFence) {
     if (!CheckVolumeLimits(record.payload.size(), reply)) return;
@@ -44,11 +44,12 @@ void ServingPrimary::Submit(Submission submission, ClientReply reply) {
     }
   }
   record.received_at = reply.GetReceiveTime();
-  const bool has_window = reply.GetChannel().GetWorkClass() != WorkClass::kForeground;
-  submission.on_done = [this, has_window,
+  submission.on_done = [this,
                         reply = std::move(reply)](const Result<Acknowledgment>& result) mutable {
     if (!result.ok()) return reply.SendStatus(result.status());
-    const Duration latency = has_window ? group_.GetQuorumDiskLatency(context_.Now()) : Duration();
+    // Only the other requests are subject to the client's congestion window.
+    const Duration latency =
+        reply.RequestsPriority() ? Duration() : group_.GetQuorumDiskLatency(context_.Now());
     reply.SendResponse(
         Packet<WriteResponse>{{latency, result->epoch, result->seq, result->prefix_seq}});
   };
@@ -65,7 +66,9 @@ void ServingPrimary::FindLeadingRun(ByteRange range, ClientReply reply) {
 
 bool ServingPrimary::CheckVolumeLimits(uint64_t payload_bytes, ClientReply& reply) {
   waits_.Add(PrimaryWait::kFailover, start_time_ - reply.GetReceiveTime());
-  const Status status = replica_.GetVolume().limiter.AdmitRequest(payload_bytes, context_.Now());
+  VolumeLimiter& limiter = replica_.GetVolume().limiter;
+  if (!limiter.HasLimits()) return true;
+  const Status status = limiter.AdmitRequest(payload_bytes, context_.Now());
   if (!status.ok()) reply.SendStatus(status);
   return status.ok();
 }
@@ -110,6 +113,11 @@ void ServingPrimary::Charge(uint64_t chunk_index, const Packet<ChargeRequest>& r
     volume.waits.client += *waits;
   reply.SendResponse(Packet<ChargeResponse>{
       volume.limiter.ChargeSharedBuckets(chunk_index, request.body, context_.Now())});
+}
+
+void ServingPrimary::HandleLocalWrite(Seq seq) {
+  context_.metrics.log_latency.Record(commit_timer_.RecordLocalWrite(seq, context_.Now()));
+  sequencer_.MarkDurable(kLocalMember, seq, replica_.GetState().contiguous_seq);
 }
 
 void ServingPrimary::HandleVoterStatus(size_t voter_index, Seq durable_seq, Seq contiguous_seq) {
@@ -237,7 +245,8 @@ void ServingPrimary::Replicate(const Record& record) {
   commit_timer_.RecordAdmission(record.header.seq, now);
   if (record.wait_cause)
     waits_.Add(*record.wait_cause, now - std::max(record.received_at, start_time_));
-  tasks_.Add(AppendLocally(record, now));
+  const RecordPresence presence = replica_.GetRecordLog().StartAppend(record);
+  CLEAT_CHECK(presence != RecordPresence::kDurable);  // An identity belongs to one record.
   context_.metrics.admission_latency.Record(now - record.received_at);
   context_.metrics.window_depth.Record(sequencer_.GetUncommittedCount());
   context_.metrics.written_bytes += record.payload.size();
@@ -253,19 +262,6 @@ void ServingPrimary::Publish(Seq seq) {
 
 bool ServingPrimary::IsLeaseUsable(Instant now) const {
   return now < context_.lease_expiry && group_.IsSupported(now);
-}
-
-Task<> ServingPrimary::AppendLocally(Record record, Instant admitted_at) {
-  const Seq seq = record.header.seq;
-  const Task<Status> append = replica_.GetRecordLog().Append(std::move(record));
-  // The sequencer is the caller, and must not be entered again from here.
-  if (append.IsDone()) co_await context_.runtime.executor.Yield();
-  if ((co_await append).ok()) {
-    const Duration latency = context_.Now() - admitted_at;
-    context_.metrics.log_latency.Record(latency);
-    commit_timer_.RecordLocalWrite(seq, latency);
-    sequencer_.MarkDurable(kLocalMember, seq, replica_.GetState().contiguous_seq);
-  }
 }
 
 Task<> ServingPrimary::ServeVerify(uint64_t offset, bool returns_finding, ClientReply reply,

@@ -26,13 +26,15 @@ class ServingPrimary final : private Sequencer::Host {
   void DelayReads(WitnessReport report) { witness_report_ = std::move(report); }
 
   // Replaces `submission.on_done`.
-  void Submit(Submission submission, ClientReply reply);
+  void Submit(Submission&& submission, ClientReply reply);
   void Read(ByteRange range, ClientReply reply);
   void FindLeadingRun(ByteRange range, ClientReply reply);
   void Verify(uint64_t offset, bool returns_finding, ClientReply reply);
   void Charge(uint64_t chunk_index, const Packet<ChargeRequest>& request, ClientReply reply);
   // Fails with kNoSpace if the disks of `chunk`, which is this one, have only their reserve left.
   Status CheckSpace(ChunkId chunk) const;
+  // The local log has made the record durable.
+  void HandleLocalWrite(Seq seq);
   // `voter_index` is into ReplicaGroup::GetVoters.
   void HandleVoterStatus(size_t voter_index, Seq durable_seq, Seq contiguous_seq);
   void HandleConfirmed(const ConfirmMessage& message) {
@@ -72,7 +74,6 @@ class ServingPrimary final : private Sequencer::Host {
   bool IsLeaseUsable(Instant now) const;
   Status CheckCapacity(uint64_t payload_bytes, WorkClass work_class) const;
   PrimaryHealth::Sample SampleHealth(Instant now);
-  Task<> AppendLocally(Record record, Instant admitted_at);
   Task<> ServeVerify(uint64_t offset, bool returns_finding, ClientReply reply,
                      ByteBudget::Reservation reservation);
 

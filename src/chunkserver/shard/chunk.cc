@@ -7,10 +7,15 @@ namespace cleat {
 
 Chunk::Chunk(ShardContext& context, ChunkId id, std::shared_ptr<StoredReplica> stored)
     : replica_(context, id, std::move(stored), [this] { StopLowerEpochs(); }),
-      damage_reports_(ReportDamage()) {}
+      damage_reports_(ReportDamage()) {
+  replica_.GetRecordLog().SetDurabilityHandler([this](const RecordHeader& header, WorkClass) {
+    if (follower_) follower_->HandleDurableRecord(header);
+    if (primary_) primary_->HandleDurableRecord(header);
+  });
+}
 
-void Chunk::HandleAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message,
-                         BlockCrcs block_crcs) {
+void Chunk::HandleAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage>&& message,
+                         BlockCrcs&& block_crcs) {
   if (CLEAT_MUTATION("append_without_seal_check") &&
       message.body.address.epoch < replica_.GetSealedEpoch()) {
     const Epoch epoch = message.body.address.epoch;

@@ -14,14 +14,15 @@ namespace cleat {
 class Chunk {
  public:
   Chunk(ShardContext& context, ChunkId id, std::shared_ptr<StoredReplica> stored);
+  ~Chunk() { replica_.GetRecordLog().SetDurabilityHandler(nullptr); }
 
   Replica& GetReplica() { return replica_; }
   // Null unless this process holds a grant.
   Primary* GetPrimary() const { return primary_.get(); }
   void SetPrimary(std::unique_ptr<Primary> primary) { primary_ = std::move(primary); }
 
-  void HandleAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message,
-                    BlockCrcs block_crcs);
+  void HandleAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage>&& message,
+                    BlockCrcs&& block_crcs);
   void HandleStart(const std::shared_ptr<Channel>& channel, const Packet<StartMessage>& message);
   void HandleProbe(const std::shared_ptr<Channel>& channel, const Packet<ProbeMessage>& message);
   void HandleConfirm(const std::shared_ptr<Channel>& channel, Packet<ConfirmMessage> message);

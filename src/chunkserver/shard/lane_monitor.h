@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 
+#include "chunkserver/shard/piggyback_queue.h"
 #include "rpc/lanes.h"
 #include "rpc/rpc.h"
 
@@ -57,10 +58,13 @@ class MonitoredLanes {
         monitors_{LaneMonitor(rpc, runtime.clock, GetChannel(Lane::kForeground)),
                   LaneMonitor(rpc, runtime.clock, GetChannel(Lane::kBacklog)),
                   LaneMonitor(rpc, runtime.clock, GetChannel(Lane::kBulk)),
-                  LaneMonitor(rpc, runtime.clock, GetChannel(Lane::kRepair))} {}
+                  LaneMonitor(rpc, runtime.clock, GetChannel(Lane::kRepair))},
+        piggyback_queue_(runtime) {}
 
   const std::shared_ptr<Channel>& GetChannel(Lane lane) const { return lanes_.GetChannel(lane); }
   LaneMonitor& GetMonitor(Lane lane) { return monitors_.at(static_cast<size_t>(lane)); }
+  // For Lane::kForeground.
+  PiggybackQueue& GetPiggybackQueue() { return piggyback_queue_; }
 
   // The smoothed round trip of the LatencySampler's probes, or zero.
   Duration GetProbeLatency() const { return probe_latency_; }
@@ -70,6 +74,7 @@ class MonitoredLanes {
   Lanes lanes_;
   Duration probe_latency_{};
   std::array<LaneMonitor, kAppendLanes.size() + 1> monitors_;
+  PiggybackQueue piggyback_queue_;
 };
 
 // Shares one MonitoredLanes object for each endpoint among its users. The last user closes it.

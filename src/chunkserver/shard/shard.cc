@@ -197,7 +197,7 @@ class Shard final : public ShardControl {
     });
   }
 
-  void Submit(Result<Submission> decoded, Responder responder) {
+  void Submit(Result<Submission>&& decoded, Responder&& responder) {
     if (!decoded.ok()) {
       responder.SendStatus(decoded.status());
       return;
@@ -225,8 +225,7 @@ class Shard final : public ShardControl {
     } else if (primary == nullptr) {
       reply.SendStatus(
           Status(chunks_.IsAboutToServe(id) ? StatusCode::kUnavailable : StatusCode::kNotPrimary));
-    } else if (ServingPrimary* serving =
-                   primary->AcceptRequest(payload_bytes, reply.IsDataRequest())) {
+    } else if (ServingPrimary* serving = primary->AcceptRequest(payload_bytes, reply)) {
       handler(*serving, std::move(reply));
     } else {
       primary->HoldRequest(
@@ -262,7 +261,7 @@ class Shard final : public ShardControl {
     RouteToReplica(kListDamage, &Chunk::HandleListDamage);
   }
 
-  void RouteAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage> message) {
+  void RouteAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage>&& message) {
     const Buffer payload = message.payload;
     const uint32_t crc = message.body.record.payload_crc;
     PayloadChecksums checksums = std::move(message.checksums);

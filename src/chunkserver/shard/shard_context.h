@@ -5,6 +5,7 @@
 #include "base/byte_budget.h"
 #include "base/synchronization.h"
 #include "base/tuning.h"
+#include "chunkserver/shard/batch_queue.h"
 #include "chunkserver/shard/lane_monitor.h"
 #include "chunkserver/shard/rate_limiter.h"
 #include "chunkserver/shard/volume_table.h"
@@ -21,6 +22,9 @@ struct TransferBudget {
 
 // A record that waits for its turn at a log which serves others has not stalled for this long.
 inline constexpr Duration kMaxLogSpaceWait = 10s;
+
+// The polls of this many primaries take about as long as one small request.
+inline constexpr size_t kMaxPollsPerIteration = 8;
 
 constexpr LogPriority GetLogPriority(WorkClass work_class) {
   return work_class == WorkClass::kForeground ? LogPriority::kForeground : LogPriority::kBacklog;
@@ -45,6 +49,14 @@ struct ShardContext {
                                             : Now().time_since_epoch();
   }
 
+  // StoreStats::backlog_write_latency, as of at most kConditionPollInterval before `now`.
+  Duration SampleDiskLatency(Instant now) {
+    if (now >= disk_latency_expiry) {
+      disk_latency = store.GetStats().backlog_write_latency;
+      disk_latency_expiry = now + kConditionPollInterval;
+    }
+    return disk_latency;
+  }
   // Rises with each write to the log or to an image.
   uint64_t GetStoreProgress() const {
     const StoreStats stats = store.GetStats();
@@ -70,7 +82,13 @@ struct ShardContext {
   absl::flat_hash_set<ReplicaId> lost_replicas;      // See AssignmentUpdate.
   absl::flat_hash_set<ReplicaId> detached_replicas;  // See AssignmentUpdate.
   bool is_disk_stalled = false;                      // See StallDetectingDisk.
+  Duration disk_latency{};                           // See SampleDiskLatency.
+  Instant disk_latency_expiry = Instant::min();
   ShardCounters metrics;
+
+  BatchQueue acknowledgments{runtime};  // Of the followers that have new durable records.
+  BatchQueue busy_polls{runtime, kMaxPollsPerIteration};
+  BatchQueue idle_polls{runtime, kMaxPollsPerIteration};
 
   ByteBudget waiting_requests{2 * kMaxQueueBytes};  // Held by a primary, not yet admitted.
   ByteBudget append_backlog{kMaxQueueBytes};        // Received by a follower whose log is full.

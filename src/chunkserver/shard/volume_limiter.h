@@ -17,10 +17,12 @@ class VolumeLimiter {
     shard_buckets_.Refill();
   }
 
+  bool HasLimits() const { return limits_ != VolumeLimits(); }
+
   // Answers kCharge. A change of the limits cancels every debt, also one that is charged later.
   ChargeResponse ChargeSharedBuckets(uint64_t chunk_index, const ChargeRequest& request,
                                      Instant now) {
-    if (limits_ == VolumeLimits()) return {};
+    if (!HasLimits()) return {};
     LimitBuckets& buckets =
         shared_buckets_.try_emplace(chunk_index, kLimitBurstDuration).first->second;
     if (request.limits == limits_) buckets.Charge(request.cost, now);
@@ -30,7 +32,7 @@ class VolumeLimiter {
   // Accounts for one request. Fails if this shard alone gets more than the whole limits, which
   // happens only if a client does not know them yet or ignores them.
   Status AdmitRequest(uint64_t payload_bytes, Instant now) {
-    if (limits_ == VolumeLimits()) return {};
+    if (!HasLimits()) return {};
     const LimitCost cost = limits_.ComputeCost(payload_bytes);
     const Duration delay = shard_buckets_.GetDelay(now);
     if (delay == 0ns) max_debt_ = cost.GetMax();

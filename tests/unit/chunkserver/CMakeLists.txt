@@ -1,0 +1,1 @@
+cleat_add_test(chunkserver_test cleat_chunkserver cleat_test_support)
