@@ -29,15 +29,8 @@ struct AppendMessage {
   ReplicaAddress address;
   CheckpointLimits limits;
   RecordHeader record;
-  uint64_t may_defer : 1 =
-      0;  // The commit does not wait for the recipient, unless kExpedite follows.
+  uint64_t reserved : 1 = 0;
   Seq complete_seq : 63 = 0;  // P1, as of this epoch. Zero for a follower that knows no floors.
-};
-
-// The records through `last_seq` may no longer be deferred.
-struct ExpediteMessage {
-  ReplicaAddress address;
-  Seq last_seq = 0;
 };
 
 // The payload of kStart and kProbe. Earlier releases send a prefix of it, or nothing.
@@ -202,7 +195,6 @@ inline constexpr Notification<ProbeMessage> kProbe{22, kChunkservers};
 inline constexpr Notification<StatusMessage> kStatus{23, kChunkservers};
 inline constexpr Notification<ConfirmMessage> kConfirm{24, kChunkservers};
 inline constexpr Notification<ConfirmMessage> kConfirmed{25, kChunkservers};
-inline constexpr Notification<ExpediteMessage> kExpedite{29, kChunkservers};
 // Answered at once. See LaneMonitor.
 inline constexpr Method<Empty, Empty> kBarrier{26, kChunkservers};
 

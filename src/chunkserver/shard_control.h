@@ -189,9 +189,6 @@ struct ShardOptions {
   // only if that round trip dominates reads and the machines are never suspended or migrated.
   // See journal/read-confirmation.md.
   bool read_on_lease_alone = false;
-  // Lets one backup defer each small record, which saves up to a third of the log writes. Off,
-  // because a commit then waits for two fixed replicas. See journal/deferred-third-replica.md.
-  bool defers_third_replica = false;
 };
 
 // A shard, as the control thread sees it. Create, call and destroy it on the shard's thread.

@@ -11,8 +11,6 @@
 namespace cleat {
 namespace {
 
-constexpr Duration kMaxDeferral = 2ms;
-
 // V4. A floor would release records, which may be good copies of the primary's damaged blocks.
 Floor SelectOffer(const Replica& replica, const Buffer& payload) {
   const FloorTerms terms = DecodeFloorTerms(payload);
@@ -60,28 +58,6 @@ void Follower::HandleAppend(const std::shared_ptr<Channel>& channel,
   }
   replica_.SetCheckpointLimits(message.body.limits);
   replica_.RaiseCompletePrefix({message.body.complete_seq, epoch_});
-  BatchQueue& deferred_appends = replica_.GetContext().deferred_appends;
-  if (message.body.may_defer != 0) {
-    deferred_records_.emplace_back(channel, std::move(record));
-    return deferred_appends.AddWithDelay(deferred_append_, kMaxDeferral);
-  }
-  awaited_seq_ = std::max(awaited_seq_, record.header.seq);
-  AdmitRecord(channel, std::move(record));
-  deferred_appends.RunBatch();
-}
-
-void Follower::ExpediteRecords(Seq last_seq) {
-  awaited_seq_ = std::max(awaited_seq_, last_seq);
-  AdmitDeferredRecords();
-  SendAcknowledgments();
-}
-
-void Follower::AdmitDeferredRecords() {
-  for (auto& [channel, record] : deferred_records_) AdmitRecord(channel, std::move(record));
-  deferred_records_.clear();
-}
-
-void Follower::AdmitRecord(const std::shared_ptr<Channel>& channel, Record&& record) {
   if (!IsWithinDistance(record.header) || !ValidateRecordFormat(record).ok()) {
     CLEAT_COVER("append_beyond_distance");
     return;
@@ -221,9 +197,7 @@ void Follower::HandleDurableRecord(const RecordHeader& header) {
 
 void Follower::QueueAcknowledgment(std::shared_ptr<Channel> channel, Seq seq) {
   unacknowledged_records_.emplace_back(std::move(channel), seq);
-  ShardContext& context = replica_.GetContext();
-  if (seq <= awaited_seq_) return context.acknowledgments.AddUntilYield(acknowledgment_);
-  context.deferred_acknowledgments.AddWithDelay(deferred_acknowledgment_, kMaxDeferral);
+  replica_.GetContext().acknowledgments.AddUntilYield(acknowledgment_);
 }
 
 void Follower::SendAcknowledgments() {

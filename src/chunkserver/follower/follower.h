@@ -23,7 +23,6 @@ class Follower {
                     BlockCrcs&& block_crcs);
   // See RecordLog::SetDurabilityHandler.
   void HandleDurableRecord(const RecordHeader& header);
-  void ExpediteRecords(Seq last_seq);
   void HandleStart(const std::shared_ptr<Channel>& channel, const Packet<StartMessage>& message);
   void HandleProbe(const std::shared_ptr<Channel>& channel, const Packet<ProbeMessage>& message);
   // Sends a status that the primary has not asked for, if a primary is known.
@@ -46,8 +45,6 @@ class Follower {
   Seq AdvanceReceivedSeq();
   bool IsWithinDistance(const RecordHeader& header) const;
   Status CheckCapacity(const Record& record);
-  void AdmitRecord(const std::shared_ptr<Channel>& channel, Record&& record);
-  void AdmitDeferredRecords();
   void AppendRecord(const std::shared_ptr<Channel>& channel, Record&& record);
   void QueueAcknowledgment(std::shared_ptr<Channel> channel, Seq seq);
   void SendAcknowledgments();
@@ -75,10 +72,6 @@ class Follower {
   PooledMap<Seq, PendingRecord> pending_records_;  // On their way to the disk.
   absl::InlinedVector<std::pair<std::shared_ptr<Channel>, Seq>, 2> unacknowledged_records_;
   BatchQueue::Entry acknowledgment_{[this] { SendAcknowledgments(); }};
-  Seq awaited_seq_ = 0;  // The acknowledgments of later records may be deferred.
-  std::vector<std::pair<std::shared_ptr<Channel>, Record>> deferred_records_;
-  BatchQueue::Entry deferred_append_{[this] { AdmitDeferredRecords(); }};
-  BatchQueue::Entry deferred_acknowledgment_{[this] { SendAcknowledgments(); }};
   std::deque<BacklogEntry> backlog_;
   LogSync sync_;
   Task<> sync_task_;

@@ -17,13 +17,6 @@ class CommitTimer {
   void RecordAdmission(Seq seq, Instant now) {
     records_.emplace_hint(records_.end(), seq, Times{now});
   }
-  std::optional<Instant> FindOldestUncommitted() const {
-    for (const auto& [seq, times] : records_) {
-      if (!times.is_committed) return times.admitted_at;
-    }
-    return std::nullopt;
-  }
-  Instant GetAdmissionTime(Seq seq) const { return records_.at(seq).admitted_at; }
   // Returns the time since the record's admission.
   Duration RecordLocalWrite(Seq seq, Instant now) {
     const auto record = records_.find(seq);

@@ -94,7 +94,7 @@ void FollowerLink::AddOutstandingPayload(const RecordHeader& header, Instant now
 }
 
 void FollowerLink::SendAppend(const Record& record, Lane lane, CheckpointLimits limits,
-                              bool may_defer, Instant now) {
+                              Instant now) {
   Channel& channel = *GetChannel(lane);
   // The status may be somewhat out of date, so the follower has the last word on the distance.
   if (!HasStarted() || !IsResponsive(now) || channel.GetQueuedBytes() > kMaxQueueBytes ||
@@ -102,9 +102,8 @@ void FollowerLink::SendAppend(const Record& record, Lane lane, CheckpointLimits 
     return;
   }
   sent_complete_seq_ = GetCompleteSeq();
-  SendNotification(
-      channel, kAppend,
-      {{address_, limits, record.header, may_defer, sent_complete_seq_}, record.payload});
+  SendNotification(channel, kAppend,
+                   {{address_, limits, record.header, 0, sent_complete_seq_}, record.payload});
   if (lane == Lane::kForeground) GetPiggybackQueue().HandleAppend(now);
   last_sent_seqs_[static_cast<size_t>(lane)] = record.header.seq;
   append_time_ = now;

@@ -78,8 +78,7 @@ class FollowerLink {
   // shows that catch-up has made progress.
   bool HandleStatus(const Packet<StatusMessage>& message, Instant now);
   // Sends nothing to a follower that would drop the record.
-  void SendAppend(const Record& record, Lane lane, CheckpointLimits limits, bool may_defer,
-                  Instant now);
+  void SendAppend(const Record& record, Lane lane, CheckpointLimits limits, Instant now);
 
   // Call periodically with the primary's last seq. Returns whether a message is due: kStart if the
   // follower has not started, otherwise kProbe.

@@ -232,12 +232,11 @@ void ServingPrimary::Replicate(const Record& record) {
   const CheckpointLimits limits = UpdateCheckpointLimits();
   const Instant now = context_.Now();
   const Lane lane = SelectLane(record.payload.size(), record.work_class == WorkClass::kForeground);
-  const FollowerLink* deferring_voter = SelectDeferringVoter(lane, now);
   for (const ReplicaGroup::Link& link : group_.GetLinks()) {
     if (group_.ShouldDeferAppend(*link, lane, now)) {
       CLEAT_COVER("append_deferred_on_congested_lane");
     } else {
-      link->SendAppend(record, lane, limits, link.get() == deferring_voter, now);
+      link->SendAppend(record, lane, limits, now);
     }
   }
   if (FollowerLink* voter = group_.FindOnlyVoterWithSpace(); voter && !record.may_use_reserve) {
@@ -248,42 +247,15 @@ void ServingPrimary::Replicate(const Record& record) {
     waits_.Add(*record.wait_cause, now - std::max(record.received_at, start_time_));
   const RecordPresence presence = replica_.GetRecordLog().StartAppend(record);
   CLEAT_CHECK(presence != RecordPresence::kDurable);  // An identity belongs to one record.
-  context_.deferred_appends.RunBatch();
-  if (deferring_voter != nullptr && !late_record_timer_.IsPending()) CheckLateRecords();
   context_.metrics.admission_latency.Record(now - record.received_at);
   context_.metrics.window_depth.Record(sequencer_.GetUncommittedCount());
   context_.metrics.written_bytes += record.payload.size();
-}
-
-const FollowerLink* ServingPrimary::SelectDeferringVoter(Lane lane, Instant now) const {
-  const auto is_prompt = [now](const ReplicaGroup::Link& voter) {
-    return voter->IsAvailable(now) && voter->GetStatus().is_low_on_space == 0;
-  };
-  const auto voters = group_.GetVoters();
-  if (!context_.options.defers_third_replica || lane != Lane::kForeground ||
-      !std::ranges::all_of(voters, is_prompt)) {
-    return nullptr;
-  }
-  return voters[replica_.GetChunk().volume.value % voters.size()].get();
-}
-
-void ServingPrimary::CheckLateRecords() {
-  const std::optional<Instant> admitted_at = commit_timer_.FindOldestUncommitted();
-  if (!admitted_at) return;
-  const Duration delay = *admitted_at + context_.mean_commit_latency * 3 / 2 - context_.Now();
-  if (delay > 0ns) return late_record_timer_.Start(delay, [this] { CheckLateRecords(); });
-  const FollowerLink& voter =
-      *group_.GetVoters()[replica_.GetChunk().volume.value % group_.GetVoters().size()];
-  SendNotification(*voter.GetChannel(Lane::kForeground), kExpedite,
-                   {{voter.GetAddress(), GetLastSeq()}});
 }
 
 void ServingPrimary::Publish(Seq seq) {
   ++commit_count_;
   const Instant now = context_.Now();
   refusal_time_ = now;
-  const Duration latency = std::min<Duration>(now - commit_timer_.GetAdmissionTime(seq), 1ms);
-  context_.mean_commit_latency += (latency - context_.mean_commit_latency) / 64;
   commit_timer_.RecordCommit(seq, group_.GetQuorumDiskLatency(now), now);
   replica_.GetReader().Publish(seq);
 }

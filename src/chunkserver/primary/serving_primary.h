@@ -71,10 +71,6 @@ class ServingPrimary final : private Sequencer::Host {
   bool CheckVolumeLimits(uint64_t payload_bytes, ClientReply& reply);
   bool CheckRead(ByteRange range, uint64_t payload_bytes, ClientReply& reply);
   bool AwaitsRepeatedWrite(ByteRange range);
-  // Returns the backup that may defer `record`, if any.
-  const FollowerLink* SelectDeferringVoter(Lane lane, Instant now) const;
-  // Ends the deferral once a record is late, and otherwise starts `late_record_timer_`.
-  void CheckLateRecords();
   bool IsLeaseUsable(Instant now) const;
   Status CheckCapacity(uint64_t payload_bytes, WorkClass work_class) const;
   PrimaryHealth::Sample SampleHealth(Instant now);
@@ -102,7 +98,6 @@ class ServingPrimary final : private Sequencer::Host {
   uint64_t store_progress_ = 0;  // As of the last time that it counted for that record.
   uint64_t commit_count_ = 0;
   Instant next_expiry_time_;
-  Timer late_record_timer_{context_.runtime.clock};
   Task<> scrubs_;
   ReadService reads_;
   TaskGroup tasks_;

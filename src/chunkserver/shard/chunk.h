@@ -25,12 +25,6 @@ class Chunk {
                     BlockCrcs&& block_crcs);
   void HandleStart(const std::shared_ptr<Channel>& channel, const Packet<StartMessage>& message);
   void HandleProbe(const std::shared_ptr<Channel>& channel, const Packet<ProbeMessage>& message);
-  void HandleExpedite(const std::shared_ptr<Channel>& channel,
-                      const Packet<ExpediteMessage>& message) {
-    if (Follower* follower = FindFollower(*channel, message.body.address.epoch)) {
-      follower->ExpediteRecords(message.body.last_seq);
-    }
-  }
   void HandleConfirm(const std::shared_ptr<Channel>& channel, Packet<ConfirmMessage> message);
 
   void HandleSeal(Packet<ReplicaAddress> request, Responder responder);

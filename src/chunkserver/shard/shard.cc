@@ -250,7 +250,6 @@ class Shard final : public ShardControl {
     RouteToReplica(kStart, &Chunk::HandleStart);
     RouteToReplica(kProbe, &Chunk::HandleProbe);
     RouteToReplica(kConfirm, &Chunk::HandleConfirm);
-    RouteToReplica(kExpedite, &Chunk::HandleExpedite);
     RouteToPrimary(kStatus, &Primary::HandleStatus);
     RouteToPrimary(kConfirmed, &Primary::HandleConfirmed);
     RouteToReplica(kSeal, &Chunk::HandleSeal);

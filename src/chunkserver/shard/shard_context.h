@@ -86,10 +86,7 @@ struct ShardContext {
   Instant disk_latency_expiry = Instant::min();
   ShardCounters metrics;
 
-  BatchQueue acknowledgments{runtime};   // Of the followers that have new durable records.
-  BatchQueue deferred_appends{runtime};  // They join the next log write that a commit waits for.
-  BatchQueue deferred_acknowledgments{runtime};
-  Duration mean_commit_latency{};  // Of foreground records.
+  BatchQueue acknowledgments{runtime};  // Of the followers that have new durable records.
   BatchQueue busy_polls{runtime, kMaxPollsPerIteration};
   BatchQueue idle_polls{runtime, kMaxPollsPerIteration};
 
