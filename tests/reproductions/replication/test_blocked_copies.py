@@ -29,7 +29,7 @@ def create_blocked_replica():
     volume.write_checked(0, expected)
     wait_for_checkpoint(cluster, 0, expected)
     cluster.stop_node(partial)
-    volume.write_checked(MIB, expected)  # A copy skips a table page that has not changed.
+    volume.write_checked(128 * KIB, expected)  # A copy skips a table sector that has not changed.
     write_past_log(volume, GIB)
     wait_for_idle_disks(cluster)
     cluster.kill_nodes([primary, outdated])
