@@ -51,6 +51,11 @@ Result<std::unique_ptr<FrontEnd>> OpenFiles(const std::filesystem::path& directo
                                             uint64_t chunk_count,
                                             FrontEnd::CompletionHandler complete);
 
+// The same files through the file library, where every write is durable. Those of the log block.
+Result<std::unique_ptr<FrontEnd>> AttachToFileDaemon(const std::filesystem::path& socket_path,
+                                                     uint64_t chunk_count,
+                                                     FrontEnd::CompletionHandler complete);
+
 // Requests that end at or below `log_end_offset` are those of the log. All handles are the same
 // volume.
 Result<std::unique_ptr<Backend>> CreateFrontEndBackend(const FrontEndFactory& open_front_end,

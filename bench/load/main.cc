@@ -38,6 +38,7 @@ struct Arguments {
   std::string nbd_socket_path;
   bool shares_connection = false;
   std::string file_directory;
+  std::string file_socket_path;
   uint64_t file_count = 1;
 };
 
@@ -56,6 +57,10 @@ Result<std::unique_ptr<Backend>> CreateBackend(const Arguments& arguments,
     return CreateCleatBackend(arguments.config_path, kRequestTimeout);
   }
   const auto open_front_end = [&](FrontEnd::CompletionHandler complete) {
+    if (!arguments.file_socket_path.empty()) {
+      return AttachToFileDaemon(arguments.file_socket_path, arguments.file_count,
+                                std::move(complete));
+    }
     return arguments.nbd_socket_path.empty()
                ? OpenFiles(arguments.file_directory, arguments.file_count, std::move(complete))
                : ConnectToNbd(arguments.nbd_socket_path, arguments.shares_connection, complete);
@@ -119,8 +124,10 @@ cleat::Status cleat::RunProgram(CLI::App& app, int argc, char** argv) {
   interface.add_option("--config", arguments.config_path, "Client configuration, for the C API");
   interface.add_option("--nbd-socket", arguments.nbd_socket_path, "Of the one volume's NBD server");
   interface.add_option("--directory", arguments.file_directory, "Holds the one volume as files");
+  interface.add_option("--file-socket", arguments.file_socket_path,
+                       "Of the one volume's `cleat files`");
   app.add_flag("--one-connection", arguments.shares_connection, "For all requests to NBD");
-  app.add_option("--file-count", arguments.file_count, "Of the data in --directory");
+  app.add_option("--file-count", arguments.file_count, "Of the data files");
   app.add_flag("--no-verify", arguments.skip_verification, "For a peer with weaker guarantees");
   app.add_option("--workload", arguments.workload_name, "Decides the layout")->required();
   app.add_option("--working-set-mib", arguments.working_set_mib, "Of all volumes")->required();

@@ -146,11 +146,15 @@ class CleatSystem:
     def _start_interface(self, volumes: VolumeSet) -> Command:
         """Returns the options of `cleat-load` that select it."""
         if volumes.interface is Interface.NBD:
-            return ["--nbd-socket", self._start_nbd_server()]
+            return ["--nbd-socket", self._start_gateway("nbd")]
         if volumes.interface is Interface.NBD_WITH_ONE_CONNECTION:
-            return ["--nbd-socket", self._start_nbd_server(), "--one-connection"]
+            return ["--nbd-socket", self._start_gateway("nbd"), "--one-connection"]
         if volumes.interface is Interface.MOUNT:
             return ["--directory", self._start_mount(), "--file-count", volumes.chunks_per_volume]
+        if volumes.interface is Interface.FILE_LIBRARY:
+            run_command(*self._cluster.client_command, "mkfs", self._volume_names[0])
+            return ["--file-socket", self._start_gateway("files"),
+                    "--file-count", volumes.chunks_per_volume]
         return ["--config", self._cluster.config_path]
 
     def _start_mount(self) -> Path:
@@ -161,18 +165,18 @@ class CleatSystem:
             [*command, "mount", self._volume_names[0], path, "--ignore-syncfs"], path))]
         return path
 
-    def _start_nbd_server(self) -> Path:
-        path = self._directory / "nbd.sock"
+    def _start_gateway(self, subcommand: str) -> Path:
+        path = self._directory / "gateway.sock"
         path.unlink(missing_ok=True)
         server = self._client_stack.enter_context(start_command(
-            [*self._cluster.client_command, "nbd", self._volume_names[0], "--socket", path]))
-        wait_until(lambda: path.exists() or server.poll() is not None, "the NBD server listens")
+            [*self._cluster.client_command, subcommand, self._volume_names[0], "--socket", path]))
+        wait_until(lambda: path.exists() or server.poll() is not None, "the gateway listens")
         self._gateway_pids = [server.pid]
         return path
 
     def _start_fio_client(self, load: Load) -> FioPeer:
         """Each of fio's jobs gets a connection and a chunk of its own."""
-        arguments = ["--ioengine=nbd", f"--uri=nbd+unix:///?socket={self._start_nbd_server()}",
+        arguments = ["--ioengine=nbd", f"--uri=nbd+unix:///?socket={self._start_gateway('nbd')}",
                      f"--offset_increment={CHUNK_GIB}g"]
         peer = FioPeer(self.name, arguments, self._gateway_pids.copy, self._settings,
                        region_count=load.volumes.chunks_per_volume)

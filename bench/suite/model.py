@@ -52,6 +52,7 @@ class Interface(enum.Enum):
     NBD = enum.auto()  # The log, the pages and the bulk writes each have a connection.
     NBD_WITH_ONE_CONNECTION = enum.auto()
     MOUNT = enum.auto()
+    FILE_LIBRARY = enum.auto()
 
 
 @dataclass(frozen=True)

@@ -118,10 +118,12 @@ def list_front_end_metrics() -> list[Metric]:
     metrics = []
     for profile, target in ((REFERENCE, "0.8"), (DISK, "peer's ÷ 3")):
         for label, interface in (("NBD", Interface.NBD), ("a mount", Interface.MOUNT),
+                                 ("the file library", Interface.FILE_LIBRARY),
                                  ("one NBD connection", Interface.NBD_WITH_ONE_CONNECTION),
                                  ("the client library", Interface.C_API)):
             load = Load(profile, "t16", VolumeSet(layout_preset="t16", interface=interface),
-                        time_fraction=MIX_TIME_FRACTION)
+                        time_fraction=MIX_TIME_FRACTION,
+                        runs_on_baseline=interface is not Interface.FILE_LIBRARY)
             metrics += list_open_loop_metrics("T16", load, "commit", f"through {label}, commit",
                                               "" if interface is Interface.C_API else target)
             metrics += [

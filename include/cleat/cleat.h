@@ -52,7 +52,11 @@ typedef enum cleat_status {
   /* The volume handle was closed first, or see CLEAT_NO_SPACE. A write's outcome is unknown. */
   CLEAT_CANCELLED = 13,
   /* A local resource failed, such as io_uring or a file. */
-  CLEAT_SYSTEM_ERROR = 14
+  CLEAT_SYSTEM_ERROR = 14,
+  /* These two are only for files (cleat_file.h). */
+  CLEAT_ALREADY_EXISTS = 15,
+  /* The file daemon has ended. The outcome of a change is unknown. */
+  CLEAT_DISCONNECTED = 16
 } cleat_status;
 
 typedef enum cleat_open_mode { CLEAT_OPEN_READER = 0, CLEAT_OPEN_WRITER = 1 } cleat_open_mode;

@@ -1,5 +1,5 @@
 cleat_add_library(cleat_cli cleat_rpc cleat_chunkserver cleat_controller cleat_client cleat_nbd
-                  cleat_fuse CLI11::CLI11 nlohmann_json::nlohmann_json)
+                  cleat_fuse cleat_file_server CLI11::CLI11 nlohmann_json::nlohmann_json)
 set_source_files_properties(command.cc PROPERTIES COMPILE_DEFINITIONS
                                                   CLEAT_VERSION="${PROJECT_VERSION}")
 
@@ -15,4 +15,4 @@ set_target_properties(cleat_program PROPERTIES OUTPUT_NAME cleat)
 install(TARGETS cleat_program)
 
 # What `make build` builds.
-add_custom_target(cleat_products DEPENDS cleat_program cleat_shared cleat-guard cleat-roofline)
+add_custom_target(cleat_products DEPENDS cleat_program cleat_shared pfsd cleat-guard cleat-roofline)

@@ -9,6 +9,15 @@ set_target_properties(write_and_read PROPERTIES C_STANDARD 99 C_EXTENSIONS OFF L
 add_executable(fenced_writer_test c_api/fenced_writer_test.cc)
 target_link_libraries(fenced_writer_test PRIVATE cleat_client GTest::gtest_main)
 
+# For test_file_library.py.
+add_executable(file_library_test c_api/file_api_test.cc c_api/file_protocol_test.cc c_api/pfsd_test.cc)
+cleat_group_sources(file_library_test)
+target_link_libraries(file_library_test PRIVATE cleat_shared pfsd cleat_file_client GTest::gmock
+                                                GTest::gtest_main)
+add_executable(append_to_log ${PROJECT_SOURCE_DIR}/examples/append_to_log.c)
+target_link_libraries(append_to_log PRIVATE cleat_shared)
+set_target_properties(append_to_log PROPERTIES C_STANDARD 99 C_EXTENSIONS OFF LINKER_LANGUAGE CXX)
+
 # For test_access_control.py and test_daemons.py.
 add_executable(try_operations support/try_operations.cc)
 target_link_libraries(try_operations PRIVATE cleat_cli)

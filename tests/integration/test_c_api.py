@@ -68,7 +68,7 @@ def test_example_builds_with_pkg_config(directory: Path) -> None:
 
 
 def test_library_exports_exactly_the_c_api() -> None:
-    header = (REPOSITORY / "include" / "cleat" / "cleat.h").read_text()
+    header = "".join(path.read_text() for path in (REPOSITORY / "include" / "cleat").iterdir())
     symbols = run_program("nm", "--dynamic", "--defined-only", "--format=just-symbols",
                           BUILD_DIRECTORY / "lib" / "libcleat.so.1").stdout.split()
     declared = re.findall(r"^CLEAT_API [^(]*\b(cleat_\w+)\(", header, re.MULTILINE)

@@ -34,6 +34,9 @@ def build_examples(prefix, directory):
     assert str(BUILD_DIRECTORY.parent) not in flags
     run_program("clang-19", examples / "write_and_read.c", "-o", directory / "example",
                 *shlex.split(flags))
+    (directory / "pfsd.c").write_text("#include <pfsd_sdk.h>\nint main(void) { pfsd_close(0); }")
+    run_program("clang-19", directory / "pfsd.c", "-o", directory / "pfsd", f"-I{prefix}/include",
+                f"-L{prefix}/lib", "-lpfsd")
     run_program("cmake", "-S", examples, "-B", directory / "build", "-G", "Ninja",
                 "-DCMAKE_C_COMPILER=clang-19", f"-DCMAKE_PREFIX_PATH={prefix}")
     run_program("cmake", "--build", directory / "build")

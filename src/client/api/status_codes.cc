@@ -67,6 +67,10 @@ const char* cleat_get_status_name(cleat_status status) {
       return "cancelled";
     case CLEAT_SYSTEM_ERROR:
       return "system error";
+    case CLEAT_ALREADY_EXISTS:
+      return "already exists";
+    case CLEAT_DISCONNECTED:
+      return "disconnected";
   }
   return "unknown status";
 }

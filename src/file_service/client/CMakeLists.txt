@@ -1,0 +1,1 @@
+cleat_add_library(cleat_file_client cleat_file_protocol)

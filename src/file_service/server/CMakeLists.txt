@@ -1,0 +1,1 @@
+cleat_add_library(cleat_file_server cleat_file_protocol cleat_fs)

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "file_service/protocol.h"
+#include "file_service/server/change_order.h"
+#include "fs/mount.h"
+#include "io/executor.h"
+
+namespace cleat::file_service {
+
+// The operations of all sessions on the contents of open files. Changes need a Mount that is the
+// writer, and complete when they are durable. `shared_data` may change at any time (L1).
+// Not thread-safe.
+class ContentOperations {
+ public:
+  ContentOperations(cleatfs::Mount& mount, Executor& executor)
+      : mount_(mount), executor_(executor) {}
+
+  Task<Reply> Read(cleatfs::InodeNumber number, uint64_t offset, Buffer shared_data);
+  // Appends if there is no `offset`.
+  Task<Reply> Write(cleatfs::InodeNumber number, std::optional<uint64_t> offset,
+                    Buffer shared_data);
+  Task<Errno> Truncate(cleatfs::InodeNumber number, uint64_t size_bytes);
+  Task<Errno> Allocate(cleatfs::InodeNumber number, uint32_t mode, ByteRange range);
+  // Completes when the metadata reflects the earlier changes of the file.
+  Task<> WaitForChanges(cleatfs::InodeNumber number) {
+    return order_.WaitForChanges(number, kWholeFileRange);
+  }
+
+ private:
+  Task<Errno> RunChange(cleatfs::InodeNumber number, ByteRange range,
+                        Callback<Task<Errno>()> start_change);
+  Task<> CopyInSlices(std::string_view source, char* destination);
+
+  cleatfs::Mount& mount_;
+  Executor& executor_;
+  ChangeOrder order_;
+};
+
+}  // namespace cleat::file_service
