@@ -6,7 +6,7 @@
 #include <cstdlib>
 
 #include "client/client_thread.h"
-#include "client/router.h"
+#include "client/cluster_connections.h"
 #include "io/run_task.h"
 #include "rpc/client_messages.h"
 
@@ -14,13 +14,27 @@ namespace cleat {
 namespace {
 
 constexpr Duration kTimeout = 240s;
+constexpr size_t kBatchSize = 256;
 
-Task<Result<Duration>> SendDiscard(Rpc& rpc, const std::shared_ptr<Channel>& channel,
-                                   WriteRequest request) {
-  const Status status = (co_await rpc.Call(channel, kDiscard, {request}, kTimeout)).status();
-  // Reported as success, because kFenced would make the router fail the other chunks locally.
-  if (status.code() == StatusCode::kFenced) co_return Duration();
-  co_return status.ok() ? Status(StatusCode::kInvalidArgument, "accepted") : status;
+// Does not use a Router, which would fail the other chunks locally after the first kFenced.
+Task<bool> IsDiscardFenced(ClusterConnections& cluster,
+                           std::vector<std::shared_ptr<ShardConnection>>& shards,
+                           WriteRequest request) {
+  proto::GetRoutesRequest query;
+  query.set_volume_id(request.chunk.volume.value);
+  query.add_chunk_indexes(request.chunk.index);
+  for (;; co_await Sleep(cluster.GetClock(), kSharedRetryDelay)) {
+    const proto::VolumeRoutes routes =
+        *co_await cluster.GetRouteSource().GetRoutes(query, kTimeout);
+    if (!routes.chunks(0).has_server_index()) continue;
+    const auto& server = routes.servers(static_cast<int>(routes.chunks(0).server_index()));
+    const auto shard = shards.emplace_back(cluster.GetShard(
+        {server.address(), GetShardThreadIndex(0), routes.cluster_id()}, /*is_relay=*/false));
+    const auto& channel = shard->GetMonitor(Lane::kForeground, /*is_read=*/false).GetChannel();
+    const Status status =
+        (co_await cluster.GetRpc().Call(channel, kDiscard, {request}, kTimeout)).status();
+    if (status.ok() || status.code() == StatusCode::kFenced) co_return !status.ok();
+  }
 }
 
 Task<uint64_t> CountFencedChunks(Runtime& runtime, ClientConfig config, std::string name,
@@ -28,17 +42,17 @@ Task<uint64_t> CountFencedChunks(Runtime& runtime, ClientConfig config, std::str
   ClusterConnections cluster(runtime, config.controllers);
   proto::OpenVolumeRequest open;
   open.set_name(name);
-  Router router(cluster, *co_await cluster.GetRouteSource().OpenVolume(open, kTimeout),
-                /*is_writer=*/false);
-  std::vector<Task<Status>> discards;
-  for (uint64_t index = 0; index * kChunkBytes < router.GetSizeBytes(); ++index) {
-    const WriteRequest request{{router.GetVolumeId(), index}, {0, 1}, writer_epoch, 1, 1};
-    discards.push_back(router.CallPrimary(index, {}, [&cluster, request](const auto& channel) {
-      return SendDiscard(cluster.GetRpc(), channel, request);
-    }));
-  }
+  const proto::VolumeRoutes routes = *co_await cluster.GetRouteSource().OpenVolume(open, kTimeout);
+  std::vector<std::shared_ptr<ShardConnection>> shards;  // Keeps the connections open.
   uint64_t fenced_count = 0;
-  for (const Task<Status>& discard : discards) fenced_count += (co_await discard).ok() ? 1 : 0;
+  for (uint64_t index = 0; index * kChunkBytes < routes.size_bytes();) {
+    std::vector<Task<bool>> discards;
+    for (; discards.size() < kBatchSize && index * kChunkBytes < routes.size_bytes(); ++index) {
+      const WriteRequest request{{{routes.volume_id()}, index}, {0, 1}, writer_epoch, 1, 1};
+      discards.push_back(IsDiscardFenced(cluster, shards, request));
+    }
+    for (const Task<bool>& discard : discards) fenced_count += co_await discard ? 1 : 0;
+  }
   co_return fenced_count;
 }
 
