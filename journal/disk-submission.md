@@ -110,3 +110,38 @@ emulated memory profile compares the two builds on the same path.
 
 The floor beside the database mix first wrote each payload by itself. Three such logs at 6,000/s saturated a busy disk
 (a p99 of 682 ms), which is no floor for a store with group commit. It now keeps one write in flight.
+
+## Direct submission without a blocked loop
+
+The fix of [K28](bugs/k28-loop-blocks-in-journal.md) sent every operation to a worker, which cost a commit about 160 µs. Commits 547d34e2 and 60e05841 take
+that back where the first attempt does not wait for the device. [The rules](../src/io/README.md#disk-submission) are beside the code.
+
+| Option | Verdict |
+| --- | --- |
+| Submit everything directly, and rely on the control thread | Not built. A heartbeat waits for the shard to apply an assignment, and a blocked primary can neither commit on its backups nor give up |
+| On journaled ext4, submit directly only within the timestamp tick of a completed write | Not built. The tick can pass after the check, and at the fleet's rate one write in eight would still take the worker, so the p99 would not move |
+| `IORING_SETUP_SQPOLL` | Not built. It costs one more spinning core for each disk |
+| **Decide by the file system** | Built. ext4 with a journal and without `lazytime` gains nothing, so the manual now asks for that option or XFS |
+| **On tmpfs, copy on the shard** | Built. This reverses "One path on every file system": tmpfs has no asynchronous path, so the ring only measured a worker's wake-ups. The disk tests cover both paths |
+
+The database mix on 20 volumes and 400 chunks, on an otherwise idle VM of 32 cores (AMD), in alternating runs of 4 to 5 s with `bench/compare.py`. Its ext4 has no journal.
+The new build also decrypts in place and has the shorter poll times. Commit p50 / p99 in ms, then the servers' context switches for each write:
+
+| | 70e4a326 | Direct |
+| --- | --- | --- |
+| Disk, 2,000/s | 2.75 / 69, 6.3; 0.61 / 2.04, 6.9 | 0.57 / 1.90, 3.9; 0.50 / 1.38, 3.8 |
+| Memory, 6,000/s, one run | 0.27 / 1.83, 5.5 | 0.18 / 0.71, 1.7 |
+| Reference, 6,000/s | 0.42 / 1.69; 0.51 / 2.21; 0.47 / 2.82 | 0.33 / 1.11; 0.40 / 1.82; 0.35 / 0.94 |
+
+The first run on the disk followed the prefill by 10 s, and probably met its write-back. XFS and `lazytime` were not timed.
+
+### What the injection added
+
+The reference row is mostly a better emulation, and no gain of the product:
+
+- A commit of over 8 KiB went to a sleeping copy thread whenever background work was queued. It was posted after its delay, and waited there behind whole bulk copies.
+  Now the shard copies, in parts of 40 KiB, unless it is saturated. A hand-off overlaps the delay, and small copies pass large ones.
+- A timer that became due while the loop handled sockets waited for the next iteration.
+- Each frame had its own due time, so frames of one iteration left in separate packets. Those within 8 µs now wait for the last.
+
+The copy still follows the delay, so the 0.5 µs for each KiB and the real copy add up, where a device would only take the first. Overlapping them would inject less than documented.

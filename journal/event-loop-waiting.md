@@ -128,3 +128,17 @@ no bound on what the kernel copies in one iteration. With readiness, all connect
 receive buffer that stays in cache, and a bulk frame advances by one 63 KiB slice at a time. I did
 not build the other design. Beside four concurrent 512 KiB messages (2.6 GiB/s), a 4 KiB round trip
 has a p99 of 150 us.
+
+### Measured later
+
+A test without Cleat's code: two pinned, spinning threads exchange one request and one 64-byte response on each of one or four loopback connections.
+The median round in µs, in three alternating runs:
+
+| Connections, request | Readiness, `recv`, `send` | Multishot receive | Sends in one submission | Both |
+| --- | --- | --- | --- | --- |
+| 1, 100 B | 12.6, 12.0, 12.8 | 12.4, 11.8, 12.2 | 12.4, 12.8, 12.9 | 12.3, 12.9, 12.2 |
+| 1, 16 KiB | 16.7, 16.3, 15.3 | 16.4, 16.0, 15.9 | 16.6, 17.5, 15.7 | 16.7, 15.7, 16.3 |
+| 4, 100 B | 38.7, 42.5, 42.2 | 43.8, 41.9, 42.3 | 40.4, 40.8, 42.1 | 42.0, 39.2, 42.1 |
+| 4, 16 KiB | 52.6, 50.0, 50.3 | 49.2, 51.8, 50.9 | 53.3, 51.4, 50.3 | 51.9, 53.5, 50.8 |
+
+Fewer system calls gain nothing. A TCP segment costs about 5 µs however it is submitted, so only fewer messages help. Readiness stays.

@@ -93,3 +93,23 @@ No function of the product has over 2.1%. The largest are the first to touch a r
 records of four, and each message comes from another core. That was not confirmed with counters. For reads, checksums are 13% of the shard's time and could move too.
 
 So more network threads would not help. A local disk saturates at about 16,000 writes/s, before the shard does. A device that takes over 50,000 replica writes/s needs more than one shard.
+
+## Small frames leave the shard earlier
+
+The plan was to keep foreground connections on the shard, and to offload only bulk frames. It lost. The mix on the reference profile, on an idle VM of 32 cores (AMD),
+before the shard's own path was shortened, with the thresholds set at run time. Commit p50 / p99 in ms. In the third round the host was busy:
+
+| Small frames are offloaded | 6,000/s, three runs of 5 s | Servers' cores | 12,000/s, one run |
+| --- | --- | --- | --- |
+| Never | 0.48 / 2.11; 0.43 / 2.05; 0.55 / 2.56 | 6.4 to 7.2 | 1.17 / 60 |
+| From 85% utilization | 0.35 / 1.12; 0.34 / 1.20; 0.37 / 1.23 | 7.0 to 9.1 | 0.35 / 1.02 |
+| From 20%, with every copy on a thread | 0.36 / 0.97; 0.33 / 0.91; 0.44 / 3.44 | 9.1 to 10.6 | 0.35 / 0.98 |
+
+No variant held 24,000/s. The cores may include threads that [K371](bugs/k371-stale-task-work-flag.md) kept spinning.
+
+Between spinning threads, the hand-offs cost less than the queue of one busy thread. Since 60e05841 the threshold is 60% while the shard polls and at least eight connections carry
+payloads. It stays at 85% otherwise, where each hand-off is a wake-up, or a closed loop has no queue. That commit also has these changes, which were not timed separately:
+
+- Foreground connections take threads from the first on, and bulk connections and the encoding of bulk records from the last. They used to share the first.
+- A post takes no lock, and a batch comes from the thread's free list.
+- A batch leaves the shard before the log write is encoded, and a network thread after each read of a socket.

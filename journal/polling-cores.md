@@ -144,3 +144,23 @@ disk, in thousands a second, in three alternating runs of 3 s on a busy host:
 | mimalloc's own | 14, 45, 29 | **22, 29, 37** |
 
 These runs cannot resolve less than about 30%. The first touch of a huge page is a known stall of 8 ms, which decided it.
+
+## Light volumes (K311)
+
+A client spun for 100 ms after a payload, so 12 writes/s kept a gateway's core busy. Since 60e05841:
+
+- A client spins for 1 ms after a payload, a shard for 0.6 ms and a network thread for 0.2 ms.
+- A loop whose waits average under 0.5 ms spins four times as long after any event, up to 3 ms. So it rarely sleeps under load.
+- No loop or waiting caller spins with fewer than four cores in its affinity mask, or under a quota below that mask. Both are read at the start.
+
+At 12 commits/s, an NBD server now uses 0.01 cores and a mount 0.02. The mix on a disk, in two alternating runs of 5 s on an idle VM of 32 cores.
+The clients' cores include four generator threads that always spin:
+
+| | Commit p50 / p99, ms | Servers' cores | Clients' cores |
+| --- | --- | --- | --- |
+| 200/s, 70e4a326 | 0.66 / 2.5; 0.73 / 2.3 | 1.5 | 11.9 |
+| 200/s, now | 0.78 / 4.9; 0.87 / 3.2 | 0.6, 0.7 | 4.4 |
+| 2,000/s, 70e4a326 | 2.75 / 69; 0.61 / 2.0 | 3.4 | 12.0 |
+| 2,000/s, now | 0.57 / 1.9; 0.50 / 1.4 | 3.4, 3.3 | 8.3, 8.4 |
+
+**The cost:** at 200/s the p50 rises by 0.13 ms, despite direct submission, and the p99, of five samples, is worse in both runs. `poll_time = "100ms"` restores the spinning.
