@@ -126,6 +126,23 @@ def list_blocked_threads(pid):
     return threads
 
 
+def check_write_during_hung_commit(cluster, name, disk, volume, data):
+    pid = cluster.get_pid(name)
+    pause_processes([disk.server.pid])
+    cluster.spawn_process("sync", get_log_path(cluster, name))
+    time.sleep(0.3)
+    volume.write_checked(0, data)
+    blocked = list_blocked_threads(pid)
+    for _ in range(10):
+        time.sleep(0.1)
+        blocked &= list_blocked_threads(pid)
+    resume_processes([disk.server.pid])
+    check_outcome(
+        all(thread_name.startswith("iou-wrk") for thread_name, _ in blocked),
+        f"expected only io_uring's workers to block; got {blocked}",
+    )
+
+
 def test_held_journal_blocks_event_loop():
     """K28: the primary's device hangs during a commit of the ext4 journal that has the log's inode,
     and a write follows. Control: the device hangs after that commit."""
@@ -134,7 +151,7 @@ def test_held_journal_blocks_event_loop():
     cluster.create_volume()
     cluster.wait_until_healthy()
     volume, primary = Volume(is_writer=True), cluster.get_primary()
-    pid, data = cluster.get_pid(primary), os.urandom(BLOCK_SIZE)
+    data = os.urandom(BLOCK_SIZE)
     volume.write_checked(0, data)
     wait_for_checkpoint(cluster, 0, data)
     wait_for_empty_logs(cluster)
@@ -142,19 +159,28 @@ def test_held_journal_blocks_event_loop():
     log_path.touch()
     if IS_CONTROL:
         run_program("sync", log_path)
-    pause_processes([disks[primary].server.pid])
-    cluster.spawn_process("sync", log_path)
-    time.sleep(0.3)
+    check_write_during_hung_commit(cluster, primary, disks[primary], volume, data)
+
+
+@pytest.mark.parametrize("file_system, mount_option", [("ext4", "rw"), ("ext4", "lazytime"),
+                                                       ("xfs", "rw")])
+def test_held_journal_blocks_direct_submission(file_system, mount_option):
+    """K28: the same, while the log is in use, so that the shard may submit the write by itself.
+    Control: the device hangs after that commit."""
+    cluster = start_cluster("--controllers", "1")
+    name = CHUNKSERVERS[0]
+    disk = FaultyDisk(cluster, name, 400, file_system, mount_option)
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    volume, data = Volume(is_writer=True), os.urandom(BLOCK_SIZE)
     volume.write_checked(0, data)
-    blocked = list_blocked_threads(pid)
-    for _ in range(10):
-        time.sleep(0.1)
-        blocked &= list_blocked_threads(pid)
-    resume_processes([disks[primary].server.pid])
-    check_outcome(
-        all(name.startswith("iou-wrk") for name, _ in blocked),
-        f"expected only io_uring's workers to block; got {blocked}",
-    )
+    wait_for_checkpoint(cluster, 0, data)
+    volume.write_checked(0, data)
+    time.sleep(0.05)  # The idle log writes its marker, and the next checkpoint has not started.
+    get_log_path(cluster, name).touch()
+    if IS_CONTROL:
+        run_program("sync", get_log_path(cluster, name))
+    check_write_during_hung_commit(cluster, name, disk, volume, data)
 
 
 def test_foreign_directory_is_modified():

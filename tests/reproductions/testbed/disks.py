@@ -69,7 +69,8 @@ class FaultyDisk:
 
     No fault changes a stored byte."""
 
-    def __init__(self, cluster: Cluster, name: str, size_mib: int = 400) -> None:
+    def __init__(self, cluster: Cluster, name: str, size_mib: int = 400, file_system: str = "ext4",
+                 mount_option: str = "rw") -> None:
         mount_point = cluster.root / f"disk-{name}"
         medium, device_file, socket_path, self.read_trigger = (
             mount_point.with_suffix(suffix) for suffix in (".img", ".device", ".sock", ".fail"))
@@ -78,12 +79,13 @@ class FaultyDisk:
         pid_file = mount_point.with_suffix(".pid")  # nbdkit writes it once it listens.
         self.server = cluster.spawn_process(
             "nbdkit", "--foreground", "--unix", socket_path, "--pidfile", pid_file,
-            "--filter=error", "file", format_medium(medium, size_mib, "ext4"), "error=EIO",
+            "--filter=error", "file", format_medium(medium, size_mib, file_system), "error=EIO",
             "error-pread-rate=100%", f"error-pread-file={self.read_trigger}")
         self.server.wait_until_ready(pid_file.exists)
         cluster.spawn_process("nbdfuse", device_file, "--unix", socket_path).wait_until_ready(
             lambda: device_file.stat().st_size)
         mount_loop_device(device_file, mount_point, "--direct-io=on")
+        run_program("mount", "-o", f"remount,{mount_option}", mount_point)
         cluster.stop_node(name)
         move_data_directory(cluster, name, mount_point, "--sparse=never")
         cluster.start_node(name)
