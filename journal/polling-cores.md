@@ -164,3 +164,6 @@ The clients' cores include four generator threads that always spin:
 | 2,000/s, now | 0.57 / 1.9; 0.50 / 1.4 | 3.4, 3.3 | 8.3, 8.4 |
 
 **The cost:** at 200/s the p50 rises by 0.13 ms, despite direct submission, and the p99, of five samples, is worse in both runs. `poll_time = "100ms"` restores the spinning.
+
+A trace of 500 commits/s through NBD then attributed about half of the slowest 1% to wake-ups. So a client now spins for 2 ms, and the load threshold follows the poll time:
+three quarters of it, at most 1.5 ms, with spins of up to 8 ms. The figures above precede that, and its gain was not measured. A shard still sleeps between such commits.

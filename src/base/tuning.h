@@ -315,7 +315,7 @@ inline constexpr size_t kSocketSliceBytes = 63 * kKiB;
 inline constexpr int kMaxReceiveSlices = 4;
 inline constexpr int kMaxOutputRounds = 4;
 // A thread polls without sleeping for this long after its last data transfer.
-inline constexpr Duration kPollingDuration = 1ms;
+inline constexpr Duration kPollingDuration = 2ms;
 // The first timeout is shorter than TCP's SYN retransmission, to notice a healed partition. It
 // doubles for a path with long queues.
 inline constexpr Duration kConnectTimeout = 500ms;

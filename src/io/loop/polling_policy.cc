@@ -6,10 +6,11 @@ namespace cleat {
 namespace {
 
 // Frequent events are load even if they carry no payload, as with read confirmations.
-constexpr Duration kLoadedIdleTime = 500us;
-// A loaded loop spins for this multiple of its poll time, up to kLoadedSpinTime.
+// A loop is loaded while its mean wait is under three quarters of its poll time, and under this.
+constexpr Duration kMaxLoadedIdleTime = 1500us;
+// It then spins for this multiple of its poll time, up to kMaxLoadedSpinTime.
 constexpr int kLoadedSpinFactor = 4;
-constexpr Duration kLoadedSpinTime = 3ms;
+constexpr Duration kMaxLoadedSpinTime = 8ms;
 constexpr int kIdleSampleWeight = 32;
 // Sleeping would miss a timer this near by a large fraction of its delay.
 constexpr Duration kNearTimerDelay = 150us;
@@ -27,8 +28,9 @@ Instant PollingPolicy::GetSpinDeadline(Instant now, Instant next_timer) const {
   if (IsSuspended(now)) return now;
   Instant deadline = data_deadline_;
   if (next_timer <= now + kNearTimerDelay) deadline = std::max(deadline, next_timer);
-  if (mean_idle_time_ <= kLoadedIdleTime) {
-    deadline = std::max(deadline, now + std::min(kLoadedSpinTime, kLoadedSpinFactor * poll_time_));
+  if (mean_idle_time_ <= std::min(kMaxLoadedIdleTime, poll_time_ / 4 * 3)) {
+    deadline =
+        std::max(deadline, now + std::min(kMaxLoadedSpinTime, kLoadedSpinFactor * poll_time_));
   }
   return std::max(deadline, now);
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <spdlog/spdlog.h>
+
 #include <deque>
 #include <memory>
 #include <vector>
@@ -36,6 +38,8 @@ class TestNode final : private MessageReceiver {
   IoThread& GetThread() { return *thread_; }
 
   Endpoint Listen(const std::string& address = "127.0.0.1:0") {
+    // ThreadSanitizer cannot see the uninstrumented library guard its own initialization.
+    spdlog::default_logger_raw();
     IoThread* thread = thread_.get();
     listener_ = *Listener::Start(address, {&thread, 1});
     return {fmt::format("127.0.0.1:{}", listener_->GetPort())};
