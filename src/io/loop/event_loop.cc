@@ -265,14 +265,9 @@ bool EventLoop::HasForegroundWork() const {
 void EventLoop::WaitForEvents() {
   if (!slices_.IsEmpty() || HasForegroundWork()) return;
   const Instant start = Now();
-  if (std::exchange(has_transferred_data_, false)) {
-    polling_policy_.RecordDataTransfer(start);
-    if (coalescer_.IsSampleDue(start)) coalescer_.AddSample(start, ReadRunQueueCounters());
-  }
+  if (std::exchange(has_transferred_data_, false)) polling_policy_.RecordDataTransfer(start);
   if (!polling_ || !SpinForEvents(start)) SleepForEvents();
-  const Instant end = Now();
-  polling_policy_.RecordIdleTime(end - start);
-  coalescer_.RecordWakeup(end);
+  polling_policy_.RecordIdleTime(Now() - start);
 }
 
 bool EventLoop::SpinForEvents(Instant now) {
@@ -291,10 +286,6 @@ bool EventLoop::SpinForEvents(Instant now) {
 }
 
 void EventLoop::SleepForEvents() {
-  if (const Duration delay = coalescer_.GetDelay(Now()); delay > 0ns) {
-    std::this_thread::sleep_for(delay);
-    if (HasEvents()) return;
-  }
   const Duration timeout = std::min(timers_.GetNextDeadline() - Now(), kMaxSleepTime);
   if (timeout <= 0ns) return;
   sleeping_.store(true);

@@ -15,7 +15,6 @@
 #include "io/loop/polling_policy.h"
 #include "io/loop/post_queue.h"
 #include "io/loop/timer_queue.h"
-#include "io/loop/wakeup_coalescer.h"
 #include "io/unique_fd.h"
 #include "scheduling/slice_queue.h"
 
@@ -144,7 +143,6 @@ class EventLoop final  // NOLINT(clang-analyzer-optin.performance.Padding)
   Callback<> cleanup_;
   TimerQueue timers_;
   PollingPolicy polling_policy_;
-  WakeupCoalescer coalescer_;
   bool has_transferred_data_ = false;
   std::array<std::vector<Callback<>>, 5> stages_;
   std::vector<Callback<>> running_callbacks_;
