@@ -31,6 +31,7 @@ Task<DiskScheduler::Permit> DiskScheduler::Acquire(DiskFlow flow, uint64_t io_by
   queue_.Push(flow, {GetCost(io_bytes), waiter});
   if (transfer_bytes <= kMaxSmallOperationBytes && flow.work_class != WorkClass::kRepair) {
     small_operations_.push_back(waiter);
+    if (flow.work_class == WorkClass::kReplication) small_log_write_ = waiter;
   }
   ScheduleDispatch();
   return promise.GetTask();
@@ -96,9 +97,11 @@ void DiskScheduler::ScheduleDispatch() {
   }
   if (dispatcher_.IsRunning()) return;
   if (!CanStartOperation()) {
-    // One large operation may fill the limit, and a small request never waits for a bulk one.
-    if (large_operation_count_ > 0 && !small_operations_.empty() && IsAtLimit(runtime_.clock.Now()))
-      StartSmallOperations(1);
+    // One large operation may fill the limit, and a small record never waits for a bulk one.
+    if (small_log_write_ && large_operation_count_ > 0 && bypass_count_ == 0 &&
+        IsAtLimit(runtime_.clock.Now())) {
+      BypassLimits(std::exchange(small_log_write_, nullptr));
+    }
     return;
   }
   const Duration delay = gap_deadline_ - runtime_.clock.Now();
@@ -131,18 +134,18 @@ Task<> DiskScheduler::DispatchOperations() {
 void DiskScheduler::BypassStalledWindow() {
   const Duration delay = dispatch_time_ + kTargetQueueDelay - runtime_.clock.Now();
   if (delay > 0ns && !small_operations_.empty()) return ScheduleDispatch();
-  StartSmallOperations(kMinDiskQueueDepth);
-}
-
-void DiskScheduler::StartSmallOperations(size_t max_bypass_count) {
-  while (!small_operations_.empty() && bypass_count_ < max_bypass_count) {
+  while (!small_operations_.empty() && bypass_count_ < kMinDiskQueueDepth) {
     const Waiter waiter = small_operations_.front();
     small_operations_.pop_front();
-    const auto promise = std::exchange(*waiter, std::nullopt);
-    if (!promise) continue;
-    ++bypass_count_;
-    promise->Set(Permit(this, Releaser()));
+    BypassLimits(waiter);
   }
+}
+
+void DiskScheduler::BypassLimits(const Waiter& waiter) {
+  const auto promise = std::exchange(*waiter, std::nullopt);
+  if (!promise) return;
+  ++bypass_count_;
+  promise->Set(Permit(this, Releaser()));
 }
 
 }  // namespace cleat

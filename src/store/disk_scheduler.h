@@ -101,7 +101,8 @@ class DiskScheduler {
   Task<> DispatchOperations();
   // Starts small operations of clients while slow ones occupy the window.
   void BypassStalledWindow();
-  void StartSmallOperations(size_t max_bypass_count);
+  // Does nothing if the operation has started.
+  void BypassLimits(const Waiter& waiter);
 
   Runtime& runtime_;
   const bool splits_transfers_;
@@ -120,6 +121,7 @@ class DiskScheduler {
   Instant gap_deadline_;  // Valid while `foreground_write_count_` is not zero.
   Timer gap_timer_;
   std::deque<Waiter> small_operations_;  // They are in `queue_` too.
+  Waiter small_log_write_;               // The last of those from the log's backlog lane.
   size_t bypass_count_ = 0;
   size_t large_operation_count_ = 0;  // In `window_`.
   Instant dispatch_time_ = runtime_.clock.Now();
