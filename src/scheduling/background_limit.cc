@@ -8,6 +8,8 @@ namespace {
 // Longer than the disk needs for one batch of a database, which therefore does not raise the limit.
 constexpr Duration kMinRoundDuration = 20ms;
 constexpr uint64_t kMaxBackgroundCost = kMaxQueueBytes;
+// A busy thread raises the limit at least this far.
+constexpr uint64_t kBusyThreadCost = 640 * kKiB;
 // A round is fast if at most one of this many commits exceeds kAcceptableLogLatency.
 constexpr int64_t kCommitsPerSlowCommit = 32;
 
@@ -58,7 +60,8 @@ void BackgroundLimit::AdjustLimit(Instant now, Duration extra_delay) {
   const Duration round_duration = now - round_.start_time;
   const uint64_t doubled_cost = 2 * std::max(max_cost_, GetMinRateCost());
   // The latency of a busy thread says nothing about the disk, and its SliceQueue protects commits.
-  const bool is_thread_busy = 8 * round_.slice_wait_time > round_duration;
+  const bool is_thread_busy =
+      8 * round_.slice_wait_time > round_duration && max_cost_ < kBusyThreadCost;
   if (is_thread_busy || kCommitsPerSlowCommit * round_.slow_commit_count <= round_.commit_count) {
     if (16 * round_.queueing_time > round_duration) max_cost_ = doubled_cost;
   } else if (latency > target_latency) {

@@ -186,7 +186,7 @@ void CheckpointScheduler::UpdatePace() {
   disk_.SetLogPressure(
       running_.empty()
           ? 0
-          : std::max(GetFraction(backlog_bytes, interval_bytes_ * 15 / 8, 3 * interval_bytes_),
+          : std::max(GetFraction(backlog_bytes, 2 * interval_bytes_, 3 * interval_bytes_),
                      GetFraction(log_.GetLiveBytes(), admission_bytes / 2, admission_bytes)));
   // The checkpoint of one chunk's whole interval ends at a lateness of about 3/4.
   const double factor = 1.25 + 2 * lateness * lateness;
