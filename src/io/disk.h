@@ -24,7 +24,10 @@ enum class Durability : uint8_t {
   // Durable on completion (RWF_DSYNC), but only over blocks that were written and synced before.
   // ext4 before Linux 6.1.64 does not sync the new size of a file that such a write extends.
   kDurable,
+  kDurableBackground,  // The same, with a hint that no commit waits for it.
 };
+
+constexpr bool IsDurable(Durability durability) { return durability >= Durability::kDurable; }
 
 // A file opened for direct I/O. Offsets, lengths and memory addresses are multiples of kBlockBytes.
 // Operations run concurrently and complete in any order. Dropping a Task, or destroying the File,

@@ -88,7 +88,7 @@ class SimulatedDrive::SimulatedFile final : public File {
         found != drive_.unreadable_blocks_.end()) {
       for (const uint64_t index : ListBlockIndices(range)) found->second.erase(index);
     }
-    const bool durable = durability == Durability::kDurable;
+    const bool durable = IsDurable(durability);
     return drive_.Submit<Status>(
         loop_, file_, {DiskOperationType::kWrite, name_, range, buffers},
         [&drive = drive_, &file = *file_, range, buffers, durable]() -> Status {

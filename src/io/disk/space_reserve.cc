@@ -58,9 +58,8 @@ Task<> SpaceReserve::AddParts() {
 }
 
 bool SpaceReserve::ReleasePart(Durability durability) {
-  const bool is_allowed =
-      durability == Durability::kDurable ||
-      (durability == Durability::kUnsyncedMetadata && is_btrfs_ && parts_.size() > kPartCount / 2);
+  const bool is_allowed = IsDurable(durability) || (durability == Durability::kUnsyncedMetadata &&
+                                                    is_btrfs_ && parts_.size() > kPartCount / 2);
   if (!is_allowed || parts_.empty()) return false;
   parts_.pop_back();
   is_in_use_ = true;
@@ -69,8 +68,7 @@ bool SpaceReserve::ReleasePart(Durability durability) {
 }
 
 bool SpaceReserve::RefusesWrite(Durability durability) const {
-  return is_in_use_ && durability != Durability::kDurable &&
-         durability != Durability::kUnsyncedMetadata;
+  return is_in_use_ && !IsDurable(durability) && durability != Durability::kUnsyncedMetadata;
 }
 
 }  // namespace cleat

@@ -64,7 +64,7 @@ Task<Result<Buffer>> UringFile::Read(ByteRange range) {
 }
 
 Task<Status> UringFile::Write(uint64_t offset, std::vector<Buffer> buffers, Durability durability) {
-  if (reserve_ && durability == Durability::kDurable) reserve_->Refill();
+  if (reserve_ && IsDurable(durability)) reserve_->Refill();
   if (reserve_ && reserve_->RefusesWrite(durability)) {
     reserve_->Refill();
     return MakeCompletedTask(Status::FromErrno(ENOSPC, "write " + path_));
@@ -148,7 +148,7 @@ void UringFile::RunTransfer(std::optional<Durability> durability, uint64_t offse
 void UringFile::ContinueTransfer(std::unique_ptr<Transfer> transfer) {
   Transfer& state = *transfer;
   state.FillVectors(state.remaining.length);
-  const bool is_durable = state.durability == Durability::kDurable;
+  const bool is_durable = state.durability && IsDurable(*state.durability);
   const bool is_direct =
       policy_ && policy_->StartTransfer(loop_.Now(), is_durable, completion_time_);
   loop_.Submit(

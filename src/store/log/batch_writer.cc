@@ -21,7 +21,7 @@ Task<Status> BatchWriter::WriteAtOnce(BatchEncoder& encoder) {
     return WriteInBackground(encoder, WorkClass::kReplication, nullptr);
   }
   const uint64_t position = encoder.GetPosition();
-  return WriteBlocks(position, encoder.EncodeBlocks(block_count));
+  return WriteBlocks(position, encoder.EncodeBlocks(block_count), Durability::kDurable);
 }
 
 Task<Status> BatchWriter::WriteInBackground(BatchEncoder& encoder, WorkClass work_class,
@@ -51,14 +51,14 @@ Task<Status> BatchWriter::EncodeAndWrite(BatchEncoder encoder, Buffer blocks,
       blocks.size(),
       [encoder = std::move(encoder), blocks]() mutable { encoder.FillBlocks(blocks); });
   write_queue_times_.erase(queue_time);
-  co_return co_await WriteBlocks(position, std::move(blocks));
+  co_return co_await WriteBlocks(position, std::move(blocks), Durability::kDurableBackground);
 }
 
-Task<Status> BatchWriter::WriteBlocks(uint64_t position, Buffer blocks) {
+Task<Status> BatchWriter::WriteBlocks(uint64_t position, Buffer blocks, Durability durability) {
   const auto start_time = write_start_times_.insert(write_start_times_.end(), runtime_.clock.Now());
   written_bytes_ += blocks.size();
   Status status;
-  while (ShouldRepeat(status = co_await file_.Write(position, blocks))) {
+  while (ShouldRepeat(status = co_await file_.Write(position, blocks, durability))) {
     co_await Sleep(runtime_.clock, kSharedRetryDelay);
   }
   const Instant now = runtime_.clock.Now();

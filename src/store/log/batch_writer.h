@@ -36,7 +36,7 @@ class BatchWriter {
   using TimeList = std::list<Instant, FreeListAllocator<Instant>>;  // Oldest first.
 
   Task<Status> EncodeAndWrite(BatchEncoder encoder, Buffer blocks, TimeList::iterator queue_time);
-  Task<Status> WriteBlocks(uint64_t position, Buffer blocks);
+  Task<Status> WriteBlocks(uint64_t position, Buffer blocks, Durability durability);
   // A copy-on-write file system may lack space for an overwrite.
   bool ShouldRepeat(const Status& status) const;
   Duration GetOldestWriteAge(Instant now) const;

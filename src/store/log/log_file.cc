@@ -115,15 +115,16 @@ ByteRange LogFile::MapUntilWrap(uint64_t position, uint64_t length) const {
   return {kSuperblockBytes + offset, std::min(length, GetCapacity() - offset)};
 }
 
-Task<Status> LogFile::Write(uint64_t position, Buffer blocks) {
+Task<Status> LogFile::Write(uint64_t position, Buffer blocks, Durability durability) {
+  CLEAT_CHECK(IsDurable(durability));
   const ByteRange first = MapUntilWrap(position, blocks.size());
   if (first.length == blocks.size()) {
-    return file_->Write(first.offset, {std::move(blocks)}, Durability::kDurable);
+    return file_->Write(first.offset, {std::move(blocks)}, durability);
   }
   TaskWindow writes;
-  writes.Add(Write(position, blocks.Slice(0, first.length)));
-  writes.Add(
-      Write(position + first.length, blocks.Slice(first.length, blocks.size() - first.length)));
+  writes.Add(Write(position, blocks.Slice(0, first.length), durability));
+  writes.Add(Write(position + first.length,
+                   blocks.Slice(first.length, blocks.size() - first.length), durability));
   return
       [](TaskWindow owned) -> Task<Status> { co_return co_await owned.Drain(); }(std::move(writes));
 }
