@@ -142,3 +142,17 @@ The median round in µs, in three alternating runs:
 | 4, 16 KiB | 52.6, 50.0, 50.3 | 49.2, 51.8, 50.9 | 53.3, 51.4, 50.3 | 51.9, 53.5, 50.8 |
 
 Fewer system calls gain nothing. A TCP segment costs about 5 µs however it is submitted, so only fewer messages help. Readiness stays.
+
+## Coalescing wake-ups while CPU is short
+
+Commit 255419f9 kept a loop's wake-ups apart by twice its mean wait for a CPU, up to 1 ms, once that wait exceeded 100 µs. Commit 844d421c removed it.
+The whole cluster ran on two cores of a busy VM, under the mix on four volumes and tmpfs, in alternating runs of 3 s:
+
+| Offered | Without | With |
+| --- | --- | --- |
+| 3,000/s: commit p50, ms | 1.8, 0.71, 1.1 | 3.4, 0.44, 1.7 |
+| 3,000/s: servers' cores | 1.1, 1.2, 1.2 | 1.1, 1.2, 1.2 |
+| 9,000/s: completed writes/s | 5,200, 6,698, 6,013, 5,472 | 3,792, 7,740, 6,653, 6,598 |
+
+It saved no CPU below the limit, and mostly raised the latency there: a thread that waits for a CPU already finds a batch. Under overload it was ahead in three
+of four pairs, by less than the runs differ. A factor of six was no better. It was not tried where a packet costs tens of microseconds, as through a tunnel.

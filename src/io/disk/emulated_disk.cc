@@ -20,7 +20,7 @@ class EmulatedFile final : public UringFile {
                InjectedDiskLatency latency)
       : UringFile(loop, std::move(fd), std::move(path)),
         copy_threads_(copy_threads),
-        latency_(latency),
+        latency_(std::move(latency)),
         is_on_tmpfs_(IsOnTmpfs(GetDescriptor())) {}
 
   Task<Status> Sync() override {
@@ -141,7 +141,8 @@ class EmulatedFile final : public UringFile {
 
 Result<std::unique_ptr<Disk>> OpenEmulatedDisk(EventLoop& loop, CopyThreads& copy_threads,
                                                const std::filesystem::path& directory,
-                                               InjectedDiskLatency latency, bool submits_directly) {
+                                               const InjectedDiskLatency& latency,
+                                               bool submits_directly) {
   return OpenUringDisk(loop, directory, submits_directly,
                        [&copy_threads, latency](EventLoop& loop, UniqueFd fd, std::string path) {
                          return std::make_shared<EmulatedFile>(loop, copy_threads, std::move(fd),

@@ -21,6 +21,7 @@ struct InjectedDiskLatency {
 // copy, which no NVMe device needs (journal/disk-submission.md). Otherwise as OpenUringDisk.
 Result<std::unique_ptr<Disk>> OpenEmulatedDisk(EventLoop& loop, CopyThreads& copy_threads,
                                                const std::filesystem::path& directory,
-                                               InjectedDiskLatency latency, bool submits_directly);
+                                               const InjectedDiskLatency& latency,
+                                               bool submits_directly);
 
 }  // namespace cleat
