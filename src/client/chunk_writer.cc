@@ -40,8 +40,8 @@ std::vector<UnansweredWrite> ChunkWriter::ListUnansweredWrites() const {
 ChunkWriter::WriteIndex ChunkWriter::Add(ChunkWrite write) {
   const WriteIndex index = first_index_ + entries_.size();
   Entry& entry = *entries_.emplace_back(std::make_unique<Entry>(*this, index, std::move(write)));
-  entry.continues_log = entry.write.IsSmallWrite() && log_detector_.MatchWrite(entry.write.range);
-  entry.write.is_serial |= entry.continues_log;
+  if (!entry.IsDiscard()) entry.log_offset = log_detector_.MatchWrite(entry.write.range);
+  entry.write.is_serial |= entry.log_offset.has_value();
   entry.wire_id = last_wire_id_ = std::max(entry.write.request_id, last_wire_id_ + 1);
   if (entry.write.payload.empty()) discards_.insert(index);
   entry.dependencies = last_writers_.Assign(entry.write.range, index);
@@ -311,9 +311,7 @@ void ChunkWriter::Remove(WriteIndex index) {
   over_budget_.erase(index);
   last_writers_.Erase(entry->write.range, index);
   if (entry->write.payload.empty()) discards_.erase(index);
-  if (entry->write.IsSmallWrite()) {
-    log_detector_.RecordCompletion(entry->write.range, entry->continues_log);
-  }
+  if (!entry->IsDiscard()) log_detector_.RecordCompletion(entry->write.range, entry->log_offset);
   for (const WriteIndex dependent_index : entry->dependents) {
     if (Entry* dependent = FindEntry(dependent_index)) {
       if (--dependent->incomplete_dependency_count == 0 && dependent->dependent_reservation) {

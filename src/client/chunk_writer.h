@@ -22,7 +22,6 @@ struct ChunkWrite {
   std::optional<Instant> issue_time;  // Reset once it has been sent.
   bool is_serial = false;
 
-  bool IsSmallWrite() const { return !payload.empty() && !GetShape().IsBulk(); }
   RequestShape GetShape() const {
     return {.payload_bytes = payload.size(), .is_serial = is_serial};
   }
@@ -86,6 +85,7 @@ class ChunkWriter {
     Status SendAttempt(Rpc& rpc, const std::shared_ptr<Channel>& channel) override;
     Result<Duration> AcceptResponse(Message response) override;
     void HandleAnswer(const Status& status) override { owner.HandleAnswer(*this, status); }
+    bool IsDiscard() const override { return write.payload.empty(); }
 
     ChunkWriter& owner;
     WriteIndex index;
@@ -94,8 +94,8 @@ class ChunkWriter {
     // exceeds `write.request_id` if a later request was added first.
     RequestId wire_id = 0;
     State state = State::kUnreleased;
-    bool continues_log = false;
     bool may_use_reserve = false;
+    std::optional<uint64_t> log_offset;  // See LogDetector.
     Status refusal;
     LastWriterMap::WriteList dependencies;  // Includes those that have completed since.
     LastWriterMap::WriteList dependents;

@@ -2,39 +2,42 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 
 #include "base/byte_range.h"
 
 namespace cleat {
 
-// Recognizes the writes of a commit log among the other writes to its chunk: each covers the first
-// byte after a write that has completed, or rewrites the end of that write. Not thread-safe.
+// Recognizes the writes of a commit log among the other writes to its chunk. Each follows a
+// completed write, rewrites its end, or wraps around to the log's start. Not thread-safe.
 class LogDetector {
  public:
-  // Returns whether a write to `range` continues a log. Each completed write is continued only
-  // once, so a log has one such write in progress.
-  bool MatchWrite(ByteRange range) {
-    const auto end_offset = std::ranges::find_if(end_offsets_, [range](uint64_t offset) {
-      return offset != 0 && offset - range.offset <= range.length;
+  // Returns the start offset of the log that a write to `range` continues, if any. A log is
+  // continued again only once that write has completed.
+  std::optional<uint64_t> MatchWrite(ByteRange range) {
+    const auto log = std::ranges::find_if(logs_, [range](ByteRange known) {
+      return !known.empty() &&
+             (known.end() - range.offset <= range.length || known.offset == range.offset);
     });
-    if (end_offset == end_offsets_.end()) return false;
-    *end_offset = 0;
-    return true;
+    if (log == logs_.end()) return std::nullopt;
+    log->length = 0;
+    return std::min(log->offset, range.offset);
   }
 
-  // `continues_log` is the result of MatchWrite. Other writes do not displace the end of a log.
-  void RecordCompletion(ByteRange range, bool continues_log) {
-    const auto first = end_offsets_.begin() + (continues_log ? 0 : kSlotCount);
-    const auto replaced = std::find(first, first + kSlotCount - 1, 0);
+  // `log_offset` is the result of MatchWrite. Other writes do not displace a log.
+  void RecordCompletion(ByteRange range, std::optional<uint64_t> log_offset) {
+    const auto first = logs_.begin() + (log_offset ? 0 : kSlotCount);
+    const auto replaced = std::ranges::find_if(first, first + kSlotCount - 1, &ByteRange::empty);
     std::shift_right(first, replaced + 1, 1);
-    *first = range.end();
+    const uint64_t offset = log_offset.value_or(range.offset);
+    *first = {offset, range.end() - offset};
   }
 
  private:
   static constexpr size_t kSlotCount = 8;
 
-  // Those of logs and then those of other writes, each with the latest first. Zero if unused.
-  std::array<uint64_t, 2 * kSlotCount> end_offsets_{};
+  // The logs and then the other writes, each with the latest first. Empty if unused.
+  std::array<ByteRange, 2 * kSlotCount> logs_{};
 };
 
 }  // namespace cleat

@@ -30,6 +30,7 @@ class PrimaryCall : protected Rpc::PendingCall {
   virtual Result<Duration> AcceptResponse(Message response) = 0;
   // The call has ended. It may start or destroy any call, unless Router::GetFailure is an error.
   virtual void HandleAnswer(const Status& status) = 0;
+  virtual bool IsDiscard() const { return false; }
 
  private:
   friend class PrimaryCaller;
@@ -41,6 +42,8 @@ class PrimaryCall : protected Rpc::PendingCall {
   uint64_t index_ = 0;
   RequestShape shape_;
   PriorityBudget::Ticket priority_;
+  bool is_in_burst_ = false;  // It is within its PriorityBudget. See BurstDetector.
+  bool has_window_ = false;   // It counts in a CongestionWindow, and needs `window_permit_`.
   Lane lane_ = Lane::kForeground;
   WaitTimes<ClientWait>* waits_ = nullptr;
   Instant start_time_;

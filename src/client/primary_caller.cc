@@ -60,9 +60,13 @@ void PrimaryCaller::StartCall(PrimaryCall& call, RequestShape shape, WaitTimes<C
   call.index_ = next_call_index_++;
   call.shape_ = shape;
   call.priority_ = priority_.AddRequest(shape);
-  // A request without a payload is never held back.
+  call.is_in_burst_ = bursts_.AddRequest(shape, now) && call.priority_.is_foreground;
+  const bool is_control_request = shape.payload_bytes == 0 && !call.IsDiscard();
   call.lane_ =
-      SelectLane(shape.payload_bytes, call.priority_.is_foreground || shape.payload_bytes == 0);
+      SelectLane(shape.payload_bytes,
+                 (call.priority_.is_foreground && !call.is_in_burst_) || is_control_request);
+  // A discard is never held back, because the writes before it may need the space that it frees.
+  call.has_window_ = call.lane_ != Lane::kForeground && shape.payload_bytes != 0;
   call.waits_ = waits;
   call.start_time_ = now;
   call.first_attempt_time_ = server_ ? std::nullopt : std::optional(now);
@@ -189,9 +193,10 @@ PrimaryCaller::Flow& PrimaryCaller::GetFlow(const PrimaryCall& call) {
 }
 
 void PrimaryCaller::SendOrWait(PrimaryCall& call, Instant now) {
-  if (call.lane_ == Lane::kForeground) {
+  if (!call.has_window_) {
     // The last requests of a burst would measure their wait behind the first ones.
-    if (2 * calls_.size() * kPageCost <= kPriorityBudgetCost) call.send_time_ = now;
+    if (call.lane_ == Lane::kForeground && 2 * calls_.size() * kPageCost <= kPriorityBudgetCost)
+      call.send_time_ = now;
     return StartAttempt(call, now);
   }
   Flow& flow = GetFlow(call);
@@ -215,7 +220,7 @@ void PrimaryCaller::SendInWindow(PrimaryCall& call, Instant now) {
 }
 
 void PrimaryCaller::Send(PrimaryCall& call, Instant now) {
-  if (call.lane_ == Lane::kForeground) return StartAttempt(call, now);
+  if (!call.has_window_) return StartAttempt(call, now);
   call.window_wait_ = SendWhenPermitted(call, server_->AcquireWindow(call.shape_));
 }
 
@@ -254,6 +259,7 @@ void PrimaryCaller::HandleResponse(PrimaryCall& call, const Result<Duration>& di
   const Instant now = clock_.Now();
   if (call.send_time_ && disk_latency.ok())
     RecordLatency(call, now - *call.send_time_, *disk_latency);
+  if (call.is_in_burst_) bursts_.RecordLatency(now - call.start_time_, now);
   if (call.waits_ != nullptr) {
     call.waits_->Add(ClientWait::kQueue, *call.first_attempt_time_ - call.start_time_);
     call.waits_->Add(ClientWait::kRetry, *call.attempt_time_ - *call.first_attempt_time_);
@@ -270,7 +276,7 @@ void PrimaryCaller::HandleResponse(PrimaryCall& call, const Result<Duration>& di
   if (status.code() == StatusCode::kFenced) listener_.HandleFenced(status);
   if (!refused_calls_.empty()) ResendRefused(refused_calls_.begin());
   ResendRefusedInRotation();
-  if (call.lane_ != Lane::kForeground) SendWaiting(GetFlow(call), now);
+  if (call.has_window_) SendWaiting(GetFlow(call), now);
   call.HandleAnswer(status);
 }
 
@@ -371,7 +377,7 @@ void PrimaryCaller::RecordFailure(const Status& status) {
 
 void PrimaryCaller::Unregister(PrimaryCall& call) {
   EndAttempt(call);
-  if (call.lane_ != Lane::kForeground) {
+  if (call.has_window_) {
     Flow& flow = GetFlow(call);
     if (call.send_time_) {
       flow.window.RemoveRequest(GetCost(call.shape_.payload_bytes));

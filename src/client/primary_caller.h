@@ -9,6 +9,7 @@
 
 #include "base/tuning.h"
 #include "base/wait_times.h"
+#include "client/burst_detector.h"
 #include "client/cluster_connections.h"
 #include "client/primary_call.h"
 #include "scheduling/congestion_window.h"
@@ -29,9 +30,10 @@ class PrimaryCaller {
     virtual void HandleFenced(const Status& status) = 0;
   };
 
-  // `priority` is shared by the chunks of the volume.
-  PrimaryCaller(Clock& clock, Rpc& rpc, PriorityBudget& priority, Listener& listener)
-      : clock_(clock), rpc_(rpc), priority_(priority), listener_(listener) {}
+  // `priority` and `bursts` are shared by the chunks of the volume.
+  PrimaryCaller(Clock& clock, Rpc& rpc, PriorityBudget& priority, BurstDetector& bursts,
+                Listener& listener)
+      : clock_(clock), rpc_(rpc), priority_(priority), bursts_(bursts), listener_(listener) {}
   PrimaryCaller(const PrimaryCaller&) = delete;
 
   // A foreground request is sent at once. The others of one flow are first sent, and resent to a
@@ -103,6 +105,7 @@ class PrimaryCaller {
   Clock& clock_;
   Rpc& rpc_;
   PriorityBudget& priority_;
+  BurstDetector& bursts_;
   Listener& listener_;
   Epoch epoch_ = 0;
   std::shared_ptr<ShardConnection> primary_;

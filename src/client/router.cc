@@ -244,7 +244,7 @@ void Router::ApplyRoutes(const proto::VolumeRoutes& routes) {
   if (failure_.ok()) throttle_.SetLimits(DecodeLimits(routes));
   PrimaryCaller::Listener& listener = *this;
   while (chunks_.size() * kChunkBytes < size_bytes_)
-    chunks_.emplace_back(GetClock(), cluster_.GetRpc(), priority_, listener);
+    chunks_.emplace_back(GetClock(), cluster_.GetRpc(), priority_, bursts_, listener);
   acknowledged_records_.resize(chunks_.size());
   for (const proto::ChunkRoute& route : routes.chunks()) {
     if (route.index() >= chunks_.size()) continue;

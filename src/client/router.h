@@ -91,6 +91,7 @@ class Router final : private PrimaryCaller::Listener {
   Promise<> failed_;
   Status controller_error_;  // The result of the last call.
   PriorityBudget priority_;
+  BurstDetector bursts_;
   TimeoutQueue timeouts_{GetClock()};
   WaitTimes<ClientWait> waits_;  // The next charge reports and resets them.
   std::deque<PrimaryCaller> chunks_;

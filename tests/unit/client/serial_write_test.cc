@@ -19,6 +19,9 @@ class SerialWriteTest : public FakeClusterTest {
     const Buffer data = Buffer::CopyFrom(std::string(range.length, 'p'));
     std::ignore = volume->Write(range.offset, data, kNoTimeout, options);
     DeliverMessages();
+    return GetWorkClass(id);
+  }
+  WorkClass GetWorkClass(RequestId id) const {
     return GetLatestCopy(id).responder.GetChannel()->GetWorkClass();
   }
 };
@@ -48,9 +51,42 @@ TEST_F(SerialWriteTest, UnmarkedLogIsForegroundWorkBesideABurst) {
     EXPECT_EQ(complete_write({2 * kGiB + index * kMiB, 16 * kKiB}), WorkClass::kBacklog);
   }
   EXPECT_EQ(complete_write({kGiB + 1536, 512}), WorkClass::kForeground);
+  EXPECT_EQ(complete_write({kGiB, 1024}), WorkClass::kForeground);
+  EXPECT_EQ(complete_write({kGiB + 1024, 1024}), WorkClass::kForeground);
   // A sequential burst has only one such write.
   EXPECT_EQ(SendWrite({kGiB + 2048, 512}), WorkClass::kForeground);
   EXPECT_EQ(SendWrite({kGiB + 2560, 512}), WorkClass::kBacklog);
+}
+
+TEST_F(SerialWriteTest, BurstYieldsToCommitsUnlessTheBacklogIsSlow) {
+  OpenVolume();
+  const auto count_foreground_pages = [this](bool has_commit, Duration latency) {
+    const RequestId first_id = volume->GetNextRequestId();
+    if (has_commit) SendWrite({0, 512}, {.is_serial = true});
+    for (int count = 0; count < 16; ++count) {
+      std::ignore = Write({volume->GetNextRequestId() * kMiB, 16 * kKiB});
+    }
+    simulation.RunFor(latency);
+    int page_count = has_commit ? -1 : 0;
+    for (RequestId id = first_id; id < volume->GetNextRequestId(); ++id) {
+      if (GetWorkClass(id) == WorkClass::kForeground) ++page_count;
+      GetLatestCopy(id).responder.SendStatus({});
+    }
+    DeliverMessages();
+    return page_count;
+  };
+  EXPECT_EQ(count_foreground_pages(/*has_commit=*/false, 1ms), 16);
+  EXPECT_EQ(count_foreground_pages(/*has_commit=*/true, 1ms), 4);
+  EXPECT_EQ(count_foreground_pages(/*has_commit=*/true, kTargetQueueDelay), 4);
+  EXPECT_EQ(count_foreground_pages(/*has_commit=*/true, 1ms), 16);
+}
+
+TEST_F(SerialWriteTest, DiscardsBeyondTheBudgetAreBacklogWorkWithoutAWindow) {
+  OpenVolume();
+  for (uint64_t index = 0; index < 200; ++index) std::ignore = volume->Discard({index, 1});
+  EXPECT_EQ(TakeReceivedIds().size(), 200);
+  EXPECT_EQ(GetWorkClass(32), WorkClass::kForeground);
+  EXPECT_EQ(GetWorkClass(33), WorkClass::kBacklog);
 }
 
 TEST(SharedVolumeTest, WriteIsSerialIfItsQueueHasNoOtherRequest) {
