@@ -28,6 +28,16 @@ std::vector<ByteRange> ListOverwrittenRanges(const ExtentMap& overlay, const Ran
   return ranges;
 }
 
+// Otherwise a full cache would evict these, which are the oldest, just before they are written.
+Task<> RenewCachedPayloads(const ExtentMap& overlay, Log& log, ImageUpdate& update) {
+  size_t extent_count = 0;
+  for (const Extent* extent = overlay.FindNext(0); extent != nullptr;
+       extent = overlay.FindNext(extent->range.end())) {
+    if (extent->record->entry) log.RenewCachedPayload(*extent->record->entry);
+    if (++extent_count % kItemsPerSlice == 0) co_await update.WaitForSlice();
+  }
+}
+
 }  // namespace
 
 CheckpointWriter::CheckpointWriter(const ReplicaParts& parts, SlotReclaimer& reclaimer)
@@ -67,6 +77,8 @@ Task<Status> CheckpointWriter::WriteCheckpoint(Seq limit_seq, uint64_t max_charg
     image_.SetApplying(overlay, checkpoint.seq);
     status = co_await image_.BeginUpdate(update, /*is_requested=*/false);
     co_await update.WaitForSlice();  // One log write resumes all checkpoints of a round.
+    if (context_.log.IsCacheNearlyFull())
+      co_await RenewCachedPayloads(overlay->extents, context_.log, update);
     // A damaged record becomes damaged blocks, which can be repaired.
     const ChunkView view = image_.MakeView(overlay->extents, {WorkClass::kCheckpoint});
     if (status.ok())

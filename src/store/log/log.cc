@@ -300,13 +300,23 @@ void Log::AddToCache(LogEntry& entry) {
   while (cached_bytes_ > cache_limit_bytes_) DropPayload(*oldest_cached_);
 }
 
-void Log::DropPayload(LogEntry& entry) {
-  if (entry.payload_.empty()) return;
+void Log::RemoveFromCache(LogEntry& entry) {
   LogEntry* const older = std::exchange(entry.older_cached_, nullptr);
   LogEntry* const newer = std::exchange(entry.newer_cached_, nullptr);
   (older != nullptr ? older->newer_cached_ : oldest_cached_) = newer;
   (newer != nullptr ? newer->older_cached_ : newest_cached_) = older;
   cached_bytes_ -= entry.payload_bytes_;
+}
+
+void Log::RenewCachedPayload(LogEntry& entry) {
+  if (entry.batch_ == nullptr || entry.payload_.empty()) return;
+  RemoveFromCache(entry);
+  AddToCache(entry);
+}
+
+void Log::DropPayload(LogEntry& entry) {
+  if (entry.payload_.empty()) return;
+  RemoveFromCache(entry);
   entry.payload_ = {};
   entry.block_crcs_.clear();
   entry.image_checksums_.clear();

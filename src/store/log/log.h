@@ -51,6 +51,9 @@ class Log {
   // released before the call. The Task must be awaited.
   Task<Result<Buffer>> ReadPayload(const LogEntry& entry, ByteRange range);
 
+  bool IsCacheNearlyFull() const { return cached_bytes_ > cache_limit_bytes_ / 8 * 7; }
+  // Makes the payload, if it is cached, the last to be evicted.
+  void RenewCachedPayload(LogEntry& entry);
   Task<Status> CheckFileSize() { return file_.CheckSize(); }
 
   // Takes the log out of service. Only the first cause is kept.
@@ -119,6 +122,7 @@ class Log {
   void Attach(const std::shared_ptr<LogEntry>& entry, LogBatch& batch, uint32_t payload_offset);
   void Detach(LogEntry& entry);
   void AddToCache(LogEntry& entry);
+  void RemoveFromCache(LogEntry& entry);
   void DropPayload(LogEntry& entry);
   Task<Result<Buffer>> ReadFromBatch(LogBatch& batch, ByteRange data_range);
 
