@@ -40,17 +40,15 @@ inline collect_acknowledgments() {
 }
 
 #define HAS_START_QUORUM(e)                                \
-  (IS_QUORUM(epochs[e].started & epochs[e].members) ||     \
+  (IS_QUORUM(epochs[e].started & VOTERS(e)) ||             \
    (MUTATED(SERVE_AFTER_ONE_START) && epochs[e].started != 0))
-#define ARE_MEMBERS_STORED(e)                              \
-  (epochs[e].members == epochs[e].old_members ||           \
-   (e == current_epoch && epochs[e].members == current_members))
 
 /* W4, R4. Serving makes the merged log readable, which commits all of it. */
 inline commit_records(e) {
   for (i : 1 .. SEQ_COUNT) {
     if
-    :: i <= epochs[e].end_seq || IS_QUORUM(epochs[e].holders[i]) ->
+    :: i <= epochs[e].end_seq ||
+       IS_QUORUM(epochs[e].holders[i] & VOTERS_UNLESS(JOINING_MEMBER_COMMITS, e)) ->
        committed_record_is_kept = committed[i] == 0 || committed[i] == EXPECTED_RECORD(e, i);
        assert(committed_record_is_kept);
        committed[i] = EXPECTED_RECORD(e, i);
@@ -61,11 +59,12 @@ inline commit_records(e) {
 }
 
 inline advance_stable_seq(e) {
-  mask = epochs[e].members;
+  mask = VOTERS_UNLESS(STABLE_BEFORE_MEMBERS_STORED, e);
   for (i : 1 .. SEQ_COUNT) {
     mask = mask & epochs[e].holders[i];
     epochs[e].stable_seq = (CHECKPOINTS && IS_QUORUM(mask) -> i : epochs[e].stable_seq);
-    complete_seq = (IS_QUORUM(epochs[e].complete_holders[i]) -> MAX(complete_seq, i) : complete_seq)
+    complete_seq =
+        (IS_QUORUM(epochs[e].complete_holders[i] & VOTERS(e)) -> MAX(complete_seq, i) : complete_seq)
   }
 }
 
@@ -77,7 +76,7 @@ inline update_primaries() {
   collect_acknowledgments();
   for (k : 1 .. current_epoch) {
     if
-    :: epochs[k].phase == MERGED && HAS_START_QUORUM(k) && ARE_MEMBERS_STORED(k) ->
+    :: epochs[k].phase == MERGED && HAS_START_QUORUM(k) ->
        epochs[k].phase = SERVING;
        served_epoch = MAX(served_epoch, k)
     :: else

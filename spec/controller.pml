@@ -59,6 +59,7 @@ inline store_members() {
     epochs[current_epoch].primary == self && epochs[current_epoch].members != current_members &&
     (IS_QUORUM(epochs[current_epoch].started & epochs[current_epoch].members) ||
      (MUTATED(STORE_MEMBERS_EARLY) && epochs[current_epoch].started != 0)) ->
+    epochs[current_epoch].has_stored_members = true;
     current_members = epochs[current_epoch].members
   }
 }

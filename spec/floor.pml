@@ -3,7 +3,7 @@
 /* Floors are allowed in an epoch whose members are stored. */
 #define ALLOWS_FLOOR                                                      \
   (FLOORS && !IS_PRIMARY && CONTAINS(SEALED.members, self) &&             \
-   (SEALED.members == SEALED.old_members || SEALED.phase == SERVING ||    \
+   (SEALED.members == SEALED.old_members || SEALED.has_stored_members ||  \
     MUTATED(FLOOR_IN_PROMOTION)))
 
 /* A learner takes a floor only after its start, and completes its image before the next one. */

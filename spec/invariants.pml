@@ -73,7 +73,7 @@ inline check_reads() {
        (FOR_SEQS(IS_COMMITTED_LATER, ||)) ->
        for (j : 0 .. REPLICA_COUNT - 1) {
          read_is_current =
-             j == value || !CONTAINS(epochs[k].members, j) ||
+             j == value || !CONTAINS(VOTERS_UNLESS(JOINING_MEMBER_CONFIRMS, k), j) ||
              !(CONFIRMS_READ(j, k) || MUTATED(READ_WITHOUT_CONFIRMATION));
          assert(read_is_current)
        }

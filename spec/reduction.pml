@@ -5,6 +5,7 @@ inline clear_merge(e) {
   epochs[e].primary = 0;
   epochs[e].old_members = 0;
   epochs[e].members = 0;
+  epochs[e].has_stored_members = false;
   epochs[e].merged_epoch = 0;
   epochs[e].agreed_seq = 0;
   epochs[e].end_seq = 0;
@@ -48,7 +49,8 @@ inline normalize_epochs() {
        epochs[k].started = epochs[k].members;
        for (i : 1 .. SEQ_COUNT) {
          epochs[k].holders[i] =
-             (epochs[k].stable_seq == SEQ_COUNT || (!CHECKPOINTS && IS_QUORUM(epochs[k].holders[i]))
+             (epochs[k].stable_seq == SEQ_COUNT ||
+              (!CHECKPOINTS && IS_QUORUM(epochs[k].holders[i] & VOTERS(k)))
                   -> epochs[k].members : epochs[k].holders[i])
        }
     :: epochs[k].phase == UNUSED && !CONTAINS(mask, k) -> epochs[k].stable_seq = 0

@@ -75,6 +75,7 @@ typedef Epoch {
   byte primary;
   byte old_members;
   byte members;
+  bit has_stored_members;        /* Only if they differ from old_members. */
   byte peer;                     /* The second replica of the merge. */
   byte merged_epoch;
   byte merged_checkpoint;
@@ -108,6 +109,11 @@ byte served_epoch;
 #define SEALED epochs[SELF.sealed_epoch]
 #define IS_PRIMARY (SEALED.primary == self)
 #define SOURCE replicas[(IS_PRIMARY -> SEALED.peer : SEALED.primary)]
+
+/* M1. Until the new members are stored, only the two that stay form a quorum. */
+#define STAYING_MEMBERS(e) (epochs[e].members & epochs[e].old_members)
+#define VOTERS(e) (epochs[e].has_stored_members -> epochs[e].members : STAYING_MEMBERS(e))
+#define VOTERS_UNLESS(mutation, e) (MUTATED(mutation) -> epochs[e].members : VOTERS(e))
 
 #define IS_STARTED(r) (replicas[r].started_epoch == replicas[r].sealed_epoch)
 #define EXPECTED_RECORD(e, seq) (seq <= epochs[e].end_seq -> epochs[e].log[seq] : WRITE(e))

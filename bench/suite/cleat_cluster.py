@@ -71,6 +71,9 @@ class CleatCluster:
     def start_node(self, name: str) -> None:
         self._run_dev("start", name)
 
+    def add_node(self) -> None:
+        self._run_dev("add")
+
     def stop_node(self, name: str, signal_number: signal.Signals) -> None:
         os.kill(self.get_node(name)["pid"], signal_number)
         wait_until(lambda: not self.get_node(name)["running"], f"{name} has exited")

@@ -10,8 +10,10 @@ from contextlib import AbstractContextManager, ExitStack, contextmanager, nullco
 from dataclasses import dataclass
 from functools import partial
 
+from . import node_changes
 from .cleat_cluster import CleatCluster
-from .cleat_faults import pause_processes, set_latency
+from .cleat_faults import load_other_volume, pause_processes, set_latency
+from .node_changes import run_change
 from .processes import run_command, start_command
 
 # T11 applies from this long after a machine has become slow.
@@ -96,4 +98,15 @@ DISTURBANCES = {
     # As under a CPU quota that is exhausted in each period.
     "pauses": Disturbance(partial(pause_periodically, pause_s=0.02, period_s=0.1),
                           DETECTION_TIME_S),
+    "kill": Disturbance(partial(run_change, node_changes.kill_process)),
+    "pause": Disturbance(partial(run_change, node_changes.pause_process)),
+    "stop": Disturbance(partial(run_change, node_changes.terminate_process)),
+    "rejoin": Disturbance(partial(run_change, node_changes.rejoin_node),
+                          prepare=node_changes.kill_process),
+    "rebuild": Disturbance(partial(run_change, node_changes.rebuild_replicas),
+                           prepare=node_changes.kill_process),
+    "drain": Disturbance(partial(run_change, node_changes.drain_node)),
+    "added_node": Disturbance(partial(run_change, node_changes.add_node)),
+    "rolling_restart": Disturbance(partial(run_change, node_changes.restart_all_nodes)),
+    "flood": Disturbance(lambda cluster, name: load_other_volume(cluster, "--workload", "flood")),
 }

@@ -195,6 +195,10 @@ inline constexpr Notification<ProbeMessage> kProbe{22, kChunkservers};
 inline constexpr Notification<StatusMessage> kStatus{23, kChunkservers};
 inline constexpr Notification<ConfirmMessage> kConfirm{24, kChunkservers};
 inline constexpr Notification<ConfirmMessage> kConfirmed{25, kChunkservers};
+// L7. The sender has released the epoch before that of the address.
+inline constexpr Notification<ReplicaAddress> kPredecessorReleased{28, kChunkservers};
+// L7. Succeeds once the recipient holds the grant, and has connected to its followers.
+inline constexpr Method<ReplicaAddress, Empty> kPrepareSuccessor{29, kChunkservers};
 // Answered at once. See LaneMonitor.
 inline constexpr Method<Empty, Empty> kBarrier{26, kChunkservers};
 

@@ -47,6 +47,7 @@ struct Grant {
   bool is_forced_recovery = false;
   WriterEpoch min_writer_epoch = 0;  // Lower ones are fenced, whatever the log holds (F4).
   bool release_requested = false;    // Planned handover: finish writes in flight, then release.
+  bool has_predecessor = false;      // L7. Recovery waits for the release of the previous epoch.
   VolumeLimits limits;
   std::string volume_name;  // For metrics. Empty if the controller has not sent it.
 };
@@ -64,6 +65,7 @@ struct ChunkAssignment {
   bool can_vote = true;
   std::optional<Grant> grant;
   std::optional<Endpoint> primary_endpoint;  // Set if another node is the primary.
+  std::optional<Member> successor;  // L7. That primary, while it waits for this node's release.
 };
 
 struct ReplicaDeletion {

@@ -8,6 +8,7 @@
 
 #include "base/synchronization.h"
 #include "base/tuning.h"
+#include "client/route_announcements.h"
 #include "client/route_source.h"
 #include "client/use_reporter.h"
 #include "rpc/request_lanes.h"
@@ -52,6 +53,7 @@ class ClusterConnections {
   UseReporter& GetUseReporter() { return use_reporter_; }
   Rpc& GetRpc() { return rpc_; }
   RouteSource& GetRouteSource() { return route_source_; }
+  RouteAnnouncements& GetRouteAnnouncements() { return route_announcements_; }
 
   // The last user closes the connection. A relay forwards requests to their chunks' primaries.
   std::shared_ptr<ShardConnection> GetShard(const Endpoint& endpoint, bool is_relay) {
@@ -69,6 +71,7 @@ class ClusterConnections {
   RouteSource route_source_;
   UseReporter use_reporter_{runtime_, rpc_, route_source_};
   std::map<std::pair<Endpoint, bool>, std::weak_ptr<ShardConnection>> shards_;
+  RouteAnnouncements route_announcements_{*this};
 };
 
 }  // namespace cleat

@@ -274,7 +274,7 @@ void PrimaryCaller::HandleResponse(PrimaryCall& call, const Result<Duration>& di
   transient_error_ = {};
   unanswered_since_ = calls_.empty() ? std::nullopt : std::optional(now);
   if (status.code() == StatusCode::kFenced) listener_.HandleFenced(status);
-  if (!refused_calls_.empty()) ResendRefused(refused_calls_.begin());
+  ResendOldestRefused();
   ResendRefusedInRotation();
   if (call.has_window_) SendWaiting(GetFlow(call), now);
   call.HandleAnswer(status);
@@ -316,6 +316,10 @@ void PrimaryCaller::ResendRefused(CallMap::iterator refused) {
   PrimaryCall& call = *refused->second;
   refused_calls_.erase(refused);
   Send(call, clock_.Now());
+}
+
+void PrimaryCaller::ResendOldestRefused() {
+  if (!refused_calls_.empty()) ResendRefused(refused_calls_.begin());
 }
 
 void PrimaryCaller::ResendRefusedInRotation() {

@@ -51,6 +51,8 @@ class PrimaryCaller {
   void ExtendServerTimeout(Duration pause);
   // Resends what is due. To be called periodically while HasCalls.
   void Tick(Instant now);
+  // The server may accept what it has refused.
+  void ResendOldestRefused();
   void FailCalls(const Status& status);
 
   bool HasCalls() const { return !calls_.empty(); }

@@ -1,6 +1,7 @@
 #include "client/router.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/tuning.h"
 #include "client/awaited_call.h"
@@ -31,6 +32,8 @@ Router::Router(ClusterConnections& cluster, const proto::VolumeRoutes& routes,
       tick_timer_(cluster.GetClock()),
       stall_timer_(cluster.GetClock()) {
   ApplyRoutes(routes);
+  announcements_ = cluster.GetRouteAnnouncements().AddHandler(
+      volume_id_, std::bind_front(&Router::ApplyAnnouncement, this));
 }
 
 void Router::StartCall(PrimaryCall& call, uint64_t chunk_index, RequestShape shape) {
@@ -231,6 +234,15 @@ Task<Status> Router::FetchRoutes(proto::GetRoutesRequest request, Duration timeo
     Fail(Status(StatusCode::kNotFound, "the volume (ID {}) was deleted", volume_id_));
   }
   co_return failure_.ok() ? routes.status() : failure_;
+}
+
+void Router::ApplyAnnouncement(const RouteAnnouncement& route,
+                               std::shared_ptr<ShardConnection> primary) {
+  if (route.cluster_id != cluster_id_ || route.chunk.index >= chunks_.size()) return;
+  PrimaryCaller& chunk = chunks_[route.chunk.index];
+  // The controller has named the primary before that had its grant.
+  if (route.epoch == chunk.GetEpoch()) chunk.ResendOldestRefused();
+  chunk.UpdateRoute(route.epoch, std::move(primary));
 }
 
 // The writer epoch in `routes` is ignored: a duplicate of this writer's own kOpenVolume raises it

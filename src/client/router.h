@@ -79,6 +79,7 @@ class Router final : private PrimaryCaller::Listener {
   void PollIfDue();
   Task<Status> FetchRoutes(proto::GetRoutesRequest request, Duration timeout);
   void ApplyRoutes(const proto::VolumeRoutes& routes);
+  void ApplyAnnouncement(const RouteAnnouncement& route, std::shared_ptr<ShardConnection> primary);
 
   ClusterConnections& cluster_;
   VolumeId volume_id_;
@@ -104,6 +105,7 @@ class Router final : private PrimaryCaller::Listener {
   Timer stall_timer_;
   std::array<Task<>, kMaxChargedChunks> charges_;
   VolumeThrottle throttle_{GetClock(), [this](LimitCost cost) { return ChargeLimits(cost); }};
+  RouteAnnouncements::Subscription announcements_;
   Task<Status> poll_;
 };
 

@@ -6,16 +6,35 @@
 #include "replication/lease.h"
 
 namespace cleat {
+namespace {
+
+// Fast pings are observed for this long before the support is shortened.
+constexpr Duration kJitterSamplePeriod = 1s;
+// The latest echo is normally at most two fast intervals and a round trip old.
+constexpr Duration kMaxTimelyEchoAge = kShortSupportDuration / 2;
+// The support stays long for this time after a later one.
+constexpr Duration kJitterLifetime = 60s;
+
+}  // namespace
 
 PeerSupport::PeerSupport(Instant now, uint64_t own_boot_count, Duration first_ping_timeout)
-    : own_boot_count_(own_boot_count), reachable_until_(now + first_ping_timeout) {}
+    : own_boot_count_(own_boot_count),
+      reachable_until_(now + first_ping_timeout),
+      fast_since_(now) {}
 
-SupportPing PeerSupport::MakePing(Instant now, uint64_t applied_version) {
+SupportPing PeerSupport::MakePing(Instant now, uint64_t applied_version, bool is_fast) {
+  const bool receives_pings = last_received_at_ && now < *last_received_at_ + kSupportDuration;
+  if (!is_fast || !receives_pings) fast_since_ = now;
+  const bool is_short = now >= std::max(fast_since_ + kJitterSamplePeriod, jitter_expiry_);
+  // Rounded down, to an odd value for a short support. So the echo shows which one was asked for.
+  const int64_t now_ns = now.time_since_epoch().count();
   SupportPing ping{
       .boot_count = own_boot_count_,
-      .sent_at_ns = now.time_since_epoch().count(),
+      .sent_at_ns = is_short ? (now_ns - 1) | 1 : now_ns & ~int64_t{1},
       .applied_version = applied_version,
-      .receives_pings = last_received_at_ && now < *last_received_at_ + kSupportDuration,
+      .receives_pings = receives_pings,
+      .is_fast = is_fast && receives_pings,
+      .is_short = is_short,
       .release_request = own_request_,
       .release = relayed_release_,
   };
@@ -31,18 +50,35 @@ bool PeerSupport::HandlePing(const SupportPing& ping, Instant now) {
   const bool follows_gap = !last_received_at_ || now - *last_received_at_ > 2 * kPingInterval;
   last_received_at_ = now;
   peer_request_ = ping.release_request;
+  if (ping.is_fast == 0) fast_since_ = now;
+  DetectJitter(now);
   const Instant supported_at{Duration(ping.supported_sent_at_ns)};
   if (ping.supported_boot_count == own_boot_count_ && supported_at <= now) {
+    const bool is_short = (ping.supported_sent_at_ns & 1) != 0;
+    const Duration duration = is_short ? kShortSupportDuration : kSupportDuration;
+    echoed_at_ = std::max(echoed_at_, supported_at);
     // Each of the two clocks may be off by the margin, in opposite directions.
-    support_expiry_ = std::max(
-        support_expiry_, supported_at + kSupportDuration - 2 * GetDriftMargin(kSupportDuration));
+    support_expiry_ =
+        std::max(support_expiry_, supported_at + duration - 2 * GetDriftMargin(duration));
   }
   const bool is_new_process = renewing_ping_ && renewing_ping_->boot_count != ping.boot_count;
   if (ping.receives_pings == 0) return follows_gap;
-  reachable_until_ = now + kSupportDuration;
+  reachable_until_ = std::max(
+      // The first ping ends the wait of `first_ping_timeout`.
+      std::min(reachable_until_, now + kSupportDuration),
+      now + (ping.is_short != 0 ? kShortSupportDuration : kSupportDuration));
   is_reachable_ = true;
   renewing_ping_ = ping;
   return follows_gap || (IsSupporting() && (!has_sent_support_ || is_new_process));
+}
+
+// Only a delay that the long support would outlast is a reason to prefer that one.
+void PeerSupport::DetectJitter(Instant now) {
+  if (echoed_at_ < now - kSupportDuration) {
+    fast_since_ = now;
+  } else if (echoed_at_ < now - kMaxTimelyEchoAge && echoed_at_ > fast_since_ + kPingInterval) {
+    jitter_expiry_ = now + kJitterLifetime;
+  }
 }
 
 bool PeerSupport::DetectExpiry(Instant now) {

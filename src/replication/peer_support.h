@@ -12,6 +12,9 @@ namespace cleat {
 
 inline constexpr Duration kSupportDuration = 500ms;
 static_assert(4 * kPingInterval < kSupportDuration && kSupportDuration < kStallTimeout);
+// Two machines that both log writes ping more often, and may then use a shorter support.
+inline constexpr Duration kFastPingInterval = kPingInterval / 4;
+inline constexpr Duration kShortSupportDuration = 8 * kFastPingInterval;
 
 // A supporter that cannot reach the controller asks for its release through the holder.
 struct ReleaseRequest {
@@ -31,8 +34,11 @@ struct RelayedRelease {
 struct SupportPing {
   uint64_t boot_count = 0;
   int64_t sent_at_ns = 0;
-  uint64_t applied_version = 0;  // The assignment version that all of the sender's shards have.
-  uint64_t receives_pings = 0;   // Without it, a one-way partition would never end support.
+  uint64_t applied_version = 0;     // The assignment version that all of the sender's shards have.
+  uint64_t receives_pings : 1 = 0;  // Without it, a one-way partition would never end support.
+  // These two are set only with `receives_pings`, of which release 0.2.0 takes them for a part.
+  uint64_t is_fast : 1 = 0;    // The sender pings every kFastPingInterval.
+  uint64_t is_short : 62 = 0;  // The sender counts on an echo for only kShortSupportDuration.
   // The receiver's ping that the sender supports, or zeros.
   uint64_t supported_boot_count = 0;
   int64_t supported_sent_at_ns = 0;
@@ -49,7 +55,7 @@ class PeerSupport {
   // `first_ping_timeout` is at least kSupportDuration.
   PeerSupport(Instant now, uint64_t own_boot_count, Duration first_ping_timeout = kSupportDuration);
 
-  SupportPing MakePing(Instant now, uint64_t applied_version);
+  SupportPing MakePing(Instant now, uint64_t applied_version, bool is_fast = false);
   // Returns whether the peer is waiting for a ping, which should then be sent at once.
   bool HandlePing(const SupportPing& ping, Instant now);
   // Until when the peer supports this process's leases.
@@ -78,12 +84,17 @@ class PeerSupport {
 
  private:
   bool IsSupporting() const;
+  // Call before `echoed_at_` takes the value of a ping that arrives `now`.
+  void DetectJitter(Instant now);
 
   uint64_t own_boot_count_;
   Instant support_expiry_ = Instant::min();
   std::optional<Instant> last_received_at_;
   std::optional<SupportPing> renewing_ping_;  // The last one that extended `reachable_until_`.
   Instant reachable_until_;
+  Instant echoed_at_ = Instant::min();  // The send time of the latest ping that was echoed.
+  Instant fast_since_;                  // Both sides have pinged fast since, without an outage.
+  Instant jitter_expiry_ = Instant::min();
   uint64_t required_version_ = 0;
   ReleaseRequest own_request_;
   ReleaseRequest peer_request_;

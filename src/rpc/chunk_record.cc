@@ -4,6 +4,7 @@
 #include <absl/strings/escaping.h>
 
 #include <algorithm>
+#include <bit>
 #include <span>
 #include <string>
 
@@ -29,6 +30,14 @@ bool IsConsistent(const ChunkRecord& record) {
 }
 
 }  // namespace
+
+uint8_t ChunkRecord::GetPredecessorIndex() const {
+  const int index = std::countr_zero<uint8_t>(predecessor_mask);
+  // A restore, or a grant by a leader of release 0.2.0, leaves the mask as it was.
+  const bool is_valid =
+      index < int{kReplicaCount} && index != primary_index && primary_index != kNoIndex;
+  return is_valid ? static_cast<uint8_t>(index) : kNoIndex;
+}
 
 uint8_t ChunkRecord::GetSurvivorIndex() const {
   const auto members = std::span(replicas).first(kReplicaCount);

@@ -51,7 +51,10 @@ struct ChunkRecord {
   uint8_t successor_index = kNoIndex;  // If set, the primary is asked to release its grant.
   uint8_t replaced_index = kNoIndex;   // The member whose slot the learner takes.
   LearnerPhase learner_phase = LearnerPhase::kNone;
-  uint8_t is_balancing = 0;   // The learner replaces a member that has no fault.
+  uint8_t is_balancing : 1 = 0;  // The learner replaces a member that has no fault.
+  // L7. Bit i is set while member i may still serve the previous epoch. Release 0.2.0 takes these
+  // bits for `is_balancing`.
+  uint8_t predecessor_mask : 7 = 0;
   uint8_t is_unverified = 0;  // Restored from a backup, and not yet compared with the replicas.
   // Bit i is set if recovery must merge the log of member i, because a restore has discarded the
   // boot counts and log positions that would show a rolled-back member.
@@ -65,6 +68,9 @@ struct ChunkRecord {
   std::array<ReplicaRecord, kReplicaSlotCount> replicas;
 
   bool HasLearner() const { return learner_phase != LearnerPhase::kNone; }
+  // Returns the member whose release the primary waits for, or kNoIndex.
+  uint8_t GetPredecessorIndex() const;
+  bool HasPredecessor() const { return GetPredecessorIndex() != kNoIndex; }
   bool IsRequiredMember(size_t index) const { return (required_member_mask >> index & 1) != 0; }
   bool IsForcedRecovery() const { return (required_member_mask & kForcedRecoveryBit) != 0; }
   // These two describe a forced recovery, whose survivor is older than the other members.

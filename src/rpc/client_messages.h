@@ -88,6 +88,15 @@ struct ChargeResponse {
   Duration delay{};  // Until the buckets have tokens for the charge.
 };
 
+// The primary that the controller has stored for `epoch`. The trailer is its Endpoint::address.
+struct RouteAnnouncement {
+  ChunkId chunk;
+  Epoch epoch = 0;
+  uint64_t cluster_id = 0;
+  uint32_t thread_index = 0;
+  uint32_t reserved = 0;
+};
+
 inline constexpr Method<WriteRequest, WriteResponse> kWrite{1, kWriters};
 // Has no payload. The range then reads as zeros.
 inline constexpr Method<WriteRequest, WriteResponse> kDiscard{2, kWriters};
@@ -112,5 +121,10 @@ inline constexpr Method<ChunkId, Empty> kCheckSpace{9, kWriters};
 // As kCharge, to the buckets of a later chunk, while the earlier ones do not answer. An earlier
 // release fails it with kInvalidArgument.
 inline constexpr Method<FallbackChargeRequest, ChargeResponse> kChargeFallback{10, kReaders};
+
+// These two go from a shard to a client, which does without them in release 0.2.0.
+// A handover is imminent. The client answers once it has connected to the successor.
+inline constexpr Method<RouteAnnouncement, Empty> kPrepareRoute{16, kChunkservers};
+inline constexpr Notification<RouteAnnouncement> kChangeRoute{17, kChunkservers};
 
 }  // namespace cleat

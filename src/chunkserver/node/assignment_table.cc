@@ -79,6 +79,12 @@ Result<AssignmentUpdate> AssignmentTable::Apply(const proto::HeartbeatResponse& 
       }
     }
   }
+  if (std::exchange(tracks_predecessors_, response.tracks_predecessors()) !=
+      response.tracks_predecessors()) {
+    for (const auto& [chunk, record] : records_) {
+      if (record.HasPredecessor()) changed_chunks.insert(chunk);
+    }
+  }
   peers_.RemoveUnreferenced();
 
   for (const ChunkId chunk : changed_chunks) {
@@ -169,9 +175,11 @@ ChunkAssignment AssignmentTable::MakeAssignment(const ChunkRecord& record) const
   const uint8_t own_index = *FindOwnIndex(record);
   const ReplicaRecord& own = record.replicas[own_index];
   std::optional<Endpoint> primary_endpoint;
+  std::optional<Member> successor;
   if (record.primary_index != kNoIndex && record.primary_index != own_index) {
-    primary_endpoint =
-        peers_.MakeMember(record.chunk, record.replicas[record.primary_index]).endpoint;
+    const Member primary = peers_.MakeMember(record.chunk, record.replicas[record.primary_index]);
+    primary_endpoint = primary.endpoint;
+    if (record.GetPredecessorIndex() == own_index) successor = primary;
   }
   return {.chunk = record.chunk,
           .replica_id = own.id,
@@ -180,14 +188,16 @@ ChunkAssignment AssignmentTable::MakeAssignment(const ChunkRecord& record) const
           .epoch = record.epoch,
           .can_vote = CanVote(record),
           .grant = HoldsGrant(record) ? std::optional(MakeGrant(record)) : std::nullopt,
-          .primary_endpoint = std::move(primary_endpoint)};
+          .primary_endpoint = std::move(primary_endpoint),
+          .successor = std::move(successor)};
 }
 
 Grant AssignmentTable::MakeGrant(const ChunkRecord& record) const {
   Grant grant{.is_forced_recovery =
                   record.IsForcedRecovery() && record.primary_index == record.GetSurvivorIndex(),
               .min_writer_epoch = record.initial_writer_epoch,
-              .release_requested = record.successor_index != kNoIndex};
+              .release_requested = record.successor_index != kNoIndex,
+              .has_predecessor = tracks_predecessors_ && record.HasPredecessor()};
   if (limits_.contains(record.chunk)) grant.limits = limits_.at(record.chunk);
   if (volume_names_.contains(record.chunk)) grant.volume_name = volume_names_.at(record.chunk);
   for (size_t index = 0; index < kReplicaCount; ++index) {

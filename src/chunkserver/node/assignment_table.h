@@ -41,6 +41,7 @@ class AssignmentTable {
   absl::btree_map<ChunkId, std::string> volume_names_;
   absl::btree_set<ChunkId> nonvoting_chunks_;
   uint64_t shard_revocation_digest_ = 0;  // Summarizes the list that the shard has been sent.
+  bool tracks_predecessors_ = false;      // See HeartbeatResponse.
 };
 
 }  // namespace cleat

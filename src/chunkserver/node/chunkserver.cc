@@ -43,6 +43,26 @@ class RunningChunkserver final : public Chunkserver {
     runner_ = Run();
   }
 
+  Task<> PrepareStop(Duration timeout, Callback<> on_delay) override {
+    Clock& clock = context_.runtime.clock;
+    const Instant deadline = clock.Now() + timeout;
+    Instant log_time = clock.Now() + kStateRefreshInterval;
+    while (context_.applied_version != 0 && !context_.is_stopping_shards &&
+           clock.Now() < deadline) {
+      Task<uint64_t> request = heartbeats_->CountDependentChunks();
+      if (!co_await WaitWithTimeout(clock, request, kHeartbeatTimeout)) break;
+      const uint64_t chunk_count = request.TakeResult();
+      if (chunk_count == 0) break;
+      if (clock.Now() >= log_time) {
+        spdlog::info("delaying the stop until the other replicas of {} chunks have caught up",
+                     chunk_count);
+        log_time += 10 * kStateRefreshInterval;
+      }
+      on_delay();
+      co_await Sleep(clock, kStoppingHeartbeatInterval);
+    }
+  }
+
   Task<> Stop(Duration handover_timeout) override {
     metrics_.Stop();
     disk_checks_ = {};

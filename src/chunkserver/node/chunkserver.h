@@ -81,6 +81,9 @@ class Chunkserver {
   // any step, only if all runtimes share one operating-system thread, as in the simulator.
   virtual ~Chunkserver() = default;
 
+  // Precedes Stop in a planned shutdown. Hands over the primaries, and continues as a backup while
+  // another member of a chunk is catching up, for at most `timeout`. Calls `on_delay` meanwhile.
+  virtual Task<> PrepareStop(Duration timeout, Callback<> on_delay) = 0;
   // Hands this process's primaries over to other members, for at most `handover_timeout`, and then
   // destroys the shard on its own thread. Call once. The Task must not outlive the chunkserver.
   virtual Task<> Stop(Duration handover_timeout) = 0;

@@ -87,6 +87,12 @@ void HeartbeatLoop::RequestHeartbeat() {
   if (!heartbeat_requested_.IsSet()) heartbeat_requested_.Set();
 }
 
+Task<uint64_t> HeartbeatLoop::CountDependentChunks() {
+  conditions_.set_is_stopping(true);
+  co_await ExchangeHeartbeat();
+  co_return IsControllerUnreachable() ? 0 : dependent_chunk_count_;
+}
+
 Task<> HeartbeatLoop::HandOverPrimaries() {
   conditions_.set_is_stopping(true);
   RequestHeartbeat();
@@ -96,6 +102,10 @@ Task<> HeartbeatLoop::HandOverPrimaries() {
 Task<> HeartbeatLoop::ReportStoppedShards(const Status& disk_failure) {
   conditions_.set_has_stopped_shards(true);
   if (!disk_failure.ok()) conditions_.set_disk_failure(std::string(disk_failure.message()));
+  return ExchangeHeartbeat();
+}
+
+Task<> HeartbeatLoop::ExchangeHeartbeat() {
   RequestHeartbeat();
   const uint64_t last_sequence = sequence_;
   while (answered_sequence_ <= last_sequence && !IsControllerUnreachable()) {
@@ -137,6 +147,7 @@ proto::HeartbeatRequest HeartbeatLoop::BuildRequest() {
   request.set_revocation_digest(context_.rpc.GetRevocations().GetDigest());
   request.set_report_kind(next_report_kind_);
   *request.mutable_stats() = conditions_;
+  request.mutable_stats()->set_can_hand_over_directly(true);
   request.mutable_stats()->set_exit_token(context_.options.exit_token);
   request.mutable_stats()->set_controller_address(context_.controllers.GetLeaderAddress());
   reports_.AddStats(*request.mutable_stats());
@@ -178,6 +189,7 @@ Task<Status> HeartbeatLoop::HandleResponse(proto::HeartbeatResponse response, In
   if (std::exchange(failure_count_, 0) > 0 && !response.is_lease_renewed()) RequestHeartbeat();
   UpdateTimeout(context_.Now() - sent_at);
   answered_sequence_ = sequence_;
+  dependent_chunk_count_ = response.dependent_chunk_count();
   versions_.ApplyResponse(response);
   if (std::exchange(context_.term, response.term()) != response.term()) {
     clock_rate_ = {};  // The wrong clock may have been the earlier leader's.

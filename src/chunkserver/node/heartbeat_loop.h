@@ -27,6 +27,8 @@ class HeartbeatLoop {
 
   // Completes once the controller has moved the primaries that it can, or is unreachable.
   Task<> HandOverPrimaries();
+  // Begins the handovers too. See HeartbeatResponse. Returns zero if no controller answers.
+  Task<uint64_t> CountDependentChunks();
   // Tells the controller that the shard is destroyed, and so has released every grant.
   // Completes once it has answered, or is unreachable.
   Task<> ReportStoppedShards(const Status& disk_failure);
@@ -34,6 +36,8 @@ class HeartbeatLoop {
   void ReportDiskHang(const Status& hang);
 
  private:
+  // Completes when a new heartbeat is answered, or the controllers are unreachable.
+  Task<> ExchangeHeartbeat();
   void AddStartupRelay(const std::shared_ptr<Channel>& peer);
   proto::HeartbeatRequest BuildRequest();
   Task<Status> HandleFailure(Status status);
@@ -64,6 +68,7 @@ class HeartbeatLoop {
   uint64_t timely_sequence_ = 0;  // See HeartbeatRequest.
   proto::HeartbeatRequest::ReportKind next_report_kind_ = proto::HeartbeatRequest::NONE;
   bool needs_whole_assignment_ = true;
+  uint64_t dependent_chunk_count_ = 0;
   bool is_handover_finished_ = false;
   size_t failure_count_ = 0;  // Consecutive.
   Instant lease_expiry_ = Instant::min();

@@ -124,8 +124,14 @@ void PeerTable::AlignPings(const ClockRateMonitor::Sample& sample) {
 
 Instant PeerTable::ComputeNextPingTime() const {
   const Instant now = context_.Now();
-  const Duration phase = (now.time_since_epoch() + controller_clock_offset_) % kPingInterval;
-  return now + kPingInterval - (phase + kPingInterval) % kPingInterval;
+  const Duration interval = IsLogActive() ? kFastPingInterval : kPingInterval;
+  const Duration phase = (now.time_since_epoch() + controller_clock_offset_) % interval;
+  return now + interval - (phase + interval) % interval;
+}
+
+// The shard publishes its position once in each kPingInterval.
+bool PeerTable::IsLogActive() const {
+  return context_.Now() < log_advanced_at_ + 5 * kPingInterval / 2;
 }
 
 void PeerTable::ApplyReleases(const proto::HeartbeatResponse& response) {
@@ -168,6 +174,8 @@ void PeerTable::Tick() {
   const Instant now = context_.Now();
   const Duration lateness = now - tick_due_at_;
   if (lateness > kMinPauseDuration) context_.last_paused_at = now;
+  const uint64_t position = context_.shard.GetPosition();
+  if (std::exchange(log_position_, position) != position) log_advanced_at_ = now;
   const bool is_ping_due = now >= next_ping_at_;
   if (is_ping_due) next_ping_at_ = ComputeNextPingTime();
   bool has_withdrawn = false;
@@ -200,12 +208,13 @@ void PeerTable::ScheduleTick() {
 
 void PeerTable::SendPing(Peer& peer, size_t padding_bytes) {
   const std::vector<uint64_t> positions = context_.GetPositions();
-  SendNotification(*peer.channel, Notification<Ping>{kPingMethodId, kChunkservers},
-                   {.body = {context_.id,
-                             {context_.identity.disk_id()},
-                             peer.support.MakePing(context_.Now(), context_.applied_version)},
-                    .payload = Buffer::CopyFrom(std::string(padding_bytes, '\0')),
-                    .trailer = Buffer::CopyFrom(ViewArrayBytes<uint64_t>(positions))});
+  SendNotification(
+      *peer.channel, Notification<Ping>{kPingMethodId, kChunkservers},
+      {.body = {context_.id,
+                {context_.identity.disk_id()},
+                peer.support.MakePing(context_.Now(), context_.applied_version, IsLogActive())},
+       .payload = Buffer::CopyFrom(std::string(padding_bytes, '\0')),
+       .trailer = Buffer::CopyFrom(ViewArrayBytes<uint64_t>(positions))});
 }
 
 void PeerTable::HandlePing(const PeerIdentity& sender, const Packet<Ping>& ping) {

@@ -62,6 +62,7 @@ class PeerTable {
   void Tick();
   void ScheduleTick();
   Instant ComputeNextPingTime() const;
+  bool IsLogActive() const;
   void SendPing(Peer& peer, size_t padding_bytes = 0);
   void HandlePing(const PeerIdentity& sender, const Packet<Ping>& ping);
   proto::PeerPositions GetPositions(const proto::PeerPositionsRequest& request) const;
@@ -73,6 +74,8 @@ class PeerTable {
   const std::shared_ptr<const SupportExpiry> no_support_;
   Duration controller_clock_offset_{};
   Duration offset_uncertainty_ = 1h;
+  uint64_t log_position_ = 0;
+  Instant log_advanced_at_ = Instant::min();
   Instant next_ping_at_;
   Instant tick_due_at_;
   Timer timer_;

@@ -20,6 +20,7 @@ class ClientReply {
   }
 
   const Channel& GetChannel() const { return *state_->responder.GetChannel(); }
+  const std::shared_ptr<Channel>& ShareChannel() const { return state_->responder.GetChannel(); }
 
   bool IsAbandoned() const { return state_->responder.IsAbandoned(); }
   // Whether it is a read or a write, and so part of the load.

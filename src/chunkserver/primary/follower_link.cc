@@ -68,8 +68,12 @@ bool FollowerLink::HandleStatus(const Packet<StatusMessage>& message, Instant no
       (status.is_partial == 0 || CLEAT_MUTATION("partial_counts_as_complete"))) {
     floorless_seq_ = std::max(floorless_seq_, status.contiguous_seq);
   }
-  if (IsInSync() && status.boot_count != previous.boot_count) context_.events.on_report_changed();
   if (!IsResponsive(now) || status.is_partial > previous.is_partial) next_probe_time_ = now;
+  // However quick its restart, a new process is in sync only once it has caught up.
+  if (status.boot_count != previous.boot_count) {
+    if (IsInSync()) context_.events.on_report_changed();
+    progress_ = {};
+  }
   progress_.RecordAnswer();
   if (timed_seq_ != 0 &&
       (status.durable_seq == timed_seq_ || status_.contiguous_seq >= timed_seq_)) {

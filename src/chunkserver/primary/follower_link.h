@@ -23,6 +23,7 @@ class FollowerLink {
   const ReplicaAddress& GetAddress() const { return address_; }
   const std::shared_ptr<Channel>& GetChannel(Lane lane) const { return lanes_->GetChannel(lane); }
   PiggybackQueue& GetPiggybackQueue() const { return lanes_->GetPiggybackQueue(); }
+  const std::shared_ptr<MonitoredLanes>& GetLanes() const { return lanes_; }
   // The latest status, or zeros.
   const StatusMessage& GetStatus() const { return status_; }
   bool IsVoter() const { return is_voter_; }

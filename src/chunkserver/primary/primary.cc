@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
+#include "chunkserver/primary/handover.h"
 
 namespace cleat {
 namespace {
@@ -19,11 +20,10 @@ Primary::Primary(Replica& replica, Epoch epoch, const Grant& grant)
       epoch_(epoch),
       min_writer_epoch_(grant.min_writer_epoch),
       group_(replica, epoch, grant),
-      quorum_wait_time_(context_.Now()),
+      pending_grant_(grant),
       progress_time_(context_.Now()),
       request_time_(progress_time_ - kIdlePeriod),
-      sync_(replica, epoch),
-      recovery_(Recover(grant)) {
+      sync_(replica, epoch) {
   UpdateGrant(grant);
 }
 
@@ -38,15 +38,41 @@ void Primary::UpdateGrant(const Grant& grant) {
   is_membership_stored_ = group_.IsStoredIn(grant);
   has_required_seals_ = !grant.required_seals.empty();
   is_forced_recovery_ = grant.is_forced_recovery;
+  if (!grant.has_predecessor || CLEAT_MUTATION("recover_before_release")) BeginRecovery();
   SchedulePoll(kRequestTickInterval);
   if (grant.release_requested && !handover_deadline_ && !handover_.IsRunning())
     handover_ = HandOver();
   if (phase_ != PrimaryPhase::kReleased) AdvancePhase();
 }
 
+void Primary::HandOverTo(const Member& successor) {
+  if (std::exchange(successor_, successor)) return;
+  if (phase_ == PrimaryPhase::kReleased) return AnnounceRelease(replica_, epoch_, successor);
+  handover_ = HandOver();
+}
+
+Task<Result<Packet<Empty>>> Primary::ConnectToFollowers() const {
+  return OpenVoterLanes(context_, group_);
+}
+
+void Primary::BeginRecovery() {
+  if (!pending_grant_ || phase_ == PrimaryPhase::kReleased) return;
+  Grant grant = *std::exchange(pending_grant_, std::nullopt);
+  const auto own = std::ranges::find(grant.members, replica_.GetId(), &Member::replica_id);
+  CLEAT_CHECK(own != grant.members.end());
+  replica_.GetVolume().clients.AnnounceRoute(replica_.GetChunk(), epoch_, own->endpoint);
+  quorum_wait_time_ = progress_time_ = context_.Now();
+  recovery_ = Recover(std::move(grant));
+  SchedulePoll(kRequestTickInterval);
+}
+
 Task<> Primary::HandOver() {
   Semaphore::Permit permit;
-  if (serving_) permit = co_await context_.handovers.Acquire();
+  if (serving_ && successor_) {
+    co_await PrepareHandover(replica_, epoch_, *successor_);
+  } else if (serving_) {
+    permit = co_await context_.handovers.Acquire();
+  }
   if (phase_ == PrimaryPhase::kReleased) co_return;
   handover_deadline_ = context_.Now() + kHandoverDrainTimeout;
   if (serving_) serving_->StopAdmitting();
@@ -61,6 +87,8 @@ void Primary::Release(const Status& reason) {
   spdlog::log(
       reason.code() == StatusCode::kUnavailable ? spdlog::level::info : spdlog::level::debug,
       "chunk {}: released epoch {}: {}", replica_.GetChunk(), epoch_, reason);
+  // Before the refusals, which would send the clients to the controller.
+  if (successor_) AnnounceRelease(replica_, epoch_, *successor_);
   recovery_ = {};
   witness_ = {};
   poll_.Cancel();
@@ -233,9 +261,12 @@ void Primary::AdvancePhase() {
   if (handover_deadline_) {
     if (!serving_ || !serving_->HasUncommitted() || context_.Now() >= *handover_deadline_) {
       Release(Status(StatusCode::kCancelled, "planned handover"));
+      // In parallel with the successor's own seal.
+      if (successor_) std::ignore = replica_.Seal(epoch_ + 1);
     }
     return;
   }
+  if (serving_ && is_membership_stored_) SetPhase(PrimaryPhase::kServing);
   if (serving_ || !log_) return;
   if (std::ranges::none_of(group_.GetVoters(), &FollowerLink::HasStarted) &&
       !CLEAT_MUTATION("serve_after_one_start")) {
@@ -246,20 +277,26 @@ void Primary::AdvancePhase() {
       replica_.SetCheckpointLimits({log_->last_seq, UINT64_MAX});
     }
     SetPhase(PrimaryPhase::kAwaitingMembers);
-    return;
   }
-  if ((!replica_.CanVote() || std::ranges::none_of(group_.GetVoters(), &FollowerLink::CanVote)) &&
+  const auto can_vote = [this](const ReplicaGroup::Link& voter) {
+    return voter->CanVote() && !group_.IsJoining(*voter);
+  };
+  if ((!replica_.CanVote() || std::ranges::none_of(group_.GetVoters(), can_vote)) &&
       !CLEAT_MUTATION("serve_after_one_start")) {
     CLEAT_COVER("serving_awaited_saved_membership");
     return;
   }
+  StartServing();
+}
+
+void Primary::StartServing() {
   CLEAT_CHECK(replica_.IsFollowing(epoch_));  // R4
   serving_ =
       std::make_unique<ServingPrimary>(replica_, epoch_, group_, log_->last_seq, min_writer_epoch_);
   if (witness_.report) serving_->DelayReads(*std::exchange(witness_.report, std::nullopt));
   replica_.SetServedEpoch(epoch_);
   replica_.ResetSyncTimeouts();
-  SetPhase(PrimaryPhase::kServing);
+  if (is_membership_stored_) SetPhase(PrimaryPhase::kServing);
   for (HeldRequest& held : std::exchange(held_requests_, {})) {
     held.reservation.reset();
     held.request(*serving_);
@@ -282,6 +319,7 @@ void Primary::SchedulePoll(Duration interval) {
 }
 
 void Primary::Poll() {
+  if (pending_grant_) return;
   const Instant now = context_.Now();
   Status status = serving_ ? serving_->Poll(now) : PollRecovery(now);
   if (status.ok() && serving_) status = CheckSendRate(now);

@@ -19,6 +19,11 @@ class Primary {
 
   Epoch GetEpoch() const { return epoch_; }
   void UpdateGrant(const Grant& grant);
+  // L7. `successor` holds the next epoch's grant, and waits for the release.
+  void HandOverTo(const Member& successor);
+  // L7. These two are the successor's side. BeginRecovery requires the predecessor's release.
+  Task<Result<Packet<Empty>>> ConnectToFollowers() const;
+  void BeginRecovery();
   // Final. Answers every open request with kNotPrimary. Not from one of this object's tasks.
   void Release(const Status& reason);
 
@@ -68,6 +73,7 @@ class Primary {
   Task<> HandOver();
   // Moves to the next phase if its condition holds.
   void AdvancePhase();
+  void StartServing();
   void SetPhase(PrimaryPhase phase);
   void SchedulePoll(Duration interval);
   void Poll();
@@ -98,6 +104,8 @@ class Primary {
   std::optional<Instant> quorum_wait_time_;
   std::optional<SendSample> send_sample_;  // From kStallTimeout into that wait.
   Seq polled_stable_seq_ = 0;
+  std::optional<Grant> pending_grant_;  // Set until the recovery begins.
+  std::optional<Member> successor_;
   std::optional<Instant> handover_deadline_;
   Instant progress_time_;
   Instant request_time_;

@@ -12,8 +12,10 @@ uint64_t ReadConfirmer::StartRound(Instant now) {
   const size_t other_index = (preferred_voter_ + 1) % voters.size();
   const FollowerLink& preferred = *voters[preferred_voter_];
   const FollowerLink& other = *voters[other_index];
-  if (!preferred.HasStarted() ||
-      (other.IsInSync() && 2 * other.GetProbeLatency() < preferred.GetProbeLatency())) {
+  const bool is_other_faster =
+      !preferred.HasStarted() ||
+      (other.IsInSync() && 2 * other.GetProbeLatency() < preferred.GetProbeLatency());
+  if (group_.IsJoining(preferred) || (is_other_faster && !group_.IsJoining(other))) {
     preferred_voter_ = other_index;
   }
   voters[preferred_voter_]->GetPiggybackQueue().AddEntry(sender_, now);
@@ -49,6 +51,7 @@ void ReadConfirmer::Poll() {
 }
 
 void ReadConfirmer::SendRound(const FollowerLink& voter) const {
+  if (group_.IsJoining(voter)) return;
   SendNotification(*voter.GetChannel(Lane::kForeground), kConfirm,
                    {{voter.GetAddress(), last_round_}});
 }

@@ -18,6 +18,11 @@ ReplicaGroup::ReplicaGroup(Replica& replica, Epoch epoch, const Grant& grant)
     AddLink(member);
   }
   CLEAT_CHECK(links_.size() == kReplicaCount - 1);
+  for (const Link& voter : links_) {
+    if (FindMember(grant.members, voter->GetMember().replica_id) == nullptr) {
+      joining_voter_ = voter.get();
+    }
+  }
   Update(grant);
 }
 
@@ -34,6 +39,7 @@ void ReplicaGroup::Update(const Grant& grant) {
     }
   }
   for (const Member& learner : grant.learners) AddLink(learner);
+  if (IsStoredIn(grant)) joining_voter_ = nullptr;
 }
 
 bool ReplicaGroup::IsStoredIn(const Grant& grant) const {
@@ -48,6 +54,12 @@ std::optional<size_t> ReplicaGroup::FindLink(ReplicaId replica_id) const {
     if (links_[index]->GetMember().replica_id == replica_id) return index;
   }
   return std::nullopt;
+}
+
+bool ReplicaGroup::IsSupported(Instant now) const {
+  return std::ranges::any_of(GetVoters(), [&](const Link& voter) {
+    return now < voter->GetMember().support_expiry->load() && !IsJoining(*voter);
+  });
 }
 
 size_t ReplicaGroup::CountSupportingVoters(Instant now) const {

@@ -21,6 +21,8 @@ class ReplicaGroup {
   void Update(const Grant& grant);
   // Whether `grant` shows that the controller has stored the voters as the chunk's members.
   bool IsStoredIn(const Grant& grant) const;
+  // M1. Whether `voter` is not yet stored as a member. The two that stay are then the only quorum.
+  bool IsJoining(const FollowerLink& voter) const { return &voter == joining_voter_; }
 
   // The voters come first. As CommitTracker members they have indexes 1 and 2.
   const std::vector<Link>& GetLinks() const { return links_; }
@@ -28,7 +30,7 @@ class ReplicaGroup {
   std::optional<size_t> FindLink(ReplicaId replica_id) const;
 
   // Whether a voter supports the lease (L4).
-  bool IsSupported(Instant now) const { return CountSupportingVoters(now) > 0; }
+  bool IsSupported(Instant now) const;
   size_t CountSupportingVoters(Instant now) const;
   bool HasResponsiveVoter(Instant now) const;
   // See FollowerLink::IsAvailable.
@@ -72,6 +74,7 @@ class ReplicaGroup {
   Replica& replica_;
   Epoch epoch_;
   std::vector<Link> links_;
+  const FollowerLink* joining_voter_ = nullptr;
 };
 
 }  // namespace cleat

@@ -47,6 +47,18 @@ void Chunk::HandleConfirm(const std::shared_ptr<Channel>& channel, Packet<Confir
   }
 }
 
+void Chunk::HandlePredecessorReleased(const std::shared_ptr<Channel>& /*channel*/,
+                                      const Packet<ReplicaAddress>& message) {
+  if (primary_ && primary_->GetEpoch() == message.body.epoch) primary_->BeginRecovery();
+}
+
+void Chunk::HandlePrepareSuccessor(const Packet<ReplicaAddress>& request, Responder responder) {
+  if (!primary_ || primary_->GetEpoch() != request.body.epoch) {
+    return responder.SendStatus(Status(StatusCode::kNotPrimary));
+  }
+  peer_requests_.Add(RespondWhenDone(std::move(responder), primary_->ConnectToFollowers()));
+}
+
 void Chunk::HandleSeal(Packet<ReplicaAddress> request, Responder responder) {
   // Evaluated first: it may cancel the tasks of `peer_requests_`.
   Response<SealResponse> response = ServeSeal(replica_, std::move(request));

@@ -17,6 +17,7 @@ class Chunk {
   ~Chunk() { replica_.GetRecordLog().SetDurabilityHandler(nullptr); }
 
   Replica& GetReplica() { return replica_; }
+  VolumeClients& GetClients() const { return replica_.GetVolume().clients; }
   // Null unless this process holds a grant.
   Primary* GetPrimary() const { return primary_.get(); }
   void SetPrimary(std::unique_ptr<Primary> primary) { primary_ = std::move(primary); }
@@ -26,7 +27,10 @@ class Chunk {
   void HandleStart(const std::shared_ptr<Channel>& channel, const Packet<StartMessage>& message);
   void HandleProbe(const std::shared_ptr<Channel>& channel, const Packet<ProbeMessage>& message);
   void HandleConfirm(const std::shared_ptr<Channel>& channel, Packet<ConfirmMessage> message);
+  void HandlePredecessorReleased(const std::shared_ptr<Channel>& channel,
+                                 const Packet<ReplicaAddress>& message);
 
+  void HandlePrepareSuccessor(const Packet<ReplicaAddress>& request, Responder responder);
   void HandleSeal(Packet<ReplicaAddress> request, Responder responder);
   void HandleFetch(Packet<ReplicaAddress> request, Responder responder);
   void HandleBeginCopy(Packet<BeginCopyRequest> request, Responder responder);

@@ -107,6 +107,8 @@ ShardReport ChunkTable::BuildReport() {
       report.primaries.push_back(primary->BuildReport());
     } else if (entry.assignment.grant) {
       report.primaries.push_back({id, entry.assignment.epoch, PrimaryPhase::kReleased});
+    } else if (entry.assignment.successor) {
+      report.primaries.push_back({id, entry.assignment.epoch - 1, PrimaryPhase::kReleased});
     }
   }
   for (const ChunkId id : context_.store.ListReplicas()) {
@@ -275,11 +277,18 @@ void ChunkTable::ApplyGrant(Entry& entry) {
     chunk.GetPrimary()->UpdateGrant(*assignment.grant);
     return;
   }
-  chunk.SetPrimary(nullptr);
-  if (!assignment.grant) return;
-  Epoch& last_granted_epoch = last_granted_epochs_[assignment.chunk];
-  if (assignment.epoch <= last_granted_epoch) return;  // Reported as released.
-  last_granted_epoch = assignment.epoch;
+  if (assignment.successor) {
+    if (chunk.GetPrimary() != nullptr && chunk.GetPrimary()->GetEpoch() + 1 == assignment.epoch) {
+      return chunk.GetPrimary()->HandOverTo(*assignment.successor);
+    }
+    context_.events.on_report_changed();
+  }
+  // A repeated grant is reported as released.
+  if (!assignment.grant || assignment.epoch <= last_granted_epochs_[assignment.chunk]) {
+    return chunk.SetPrimary(nullptr);
+  }
+  last_granted_epochs_[assignment.chunk] = assignment.epoch;
+  // Any earlier Primary is destroyed afterwards, so that its connections stay open.
   chunk.SetPrimary(
       std::make_unique<Primary>(chunk.GetReplica(), assignment.epoch, *assignment.grant));
 }

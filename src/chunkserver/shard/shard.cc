@@ -220,6 +220,7 @@ class Shard final : public ShardControl {
     if (validity.ok()) validity = CheckVolumeAccess(reply.GetChannel().GetPeer(), id.volume);
     const Chunk* chunk = chunks_.FindChunk(id);
     Primary* primary = chunk != nullptr ? chunk->GetPrimary() : nullptr;
+    if (validity.ok() && chunk != nullptr) chunk->GetClients().AddChannel(reply.ShareChannel());
     if (!validity.ok()) {
       reply.SendStatus(validity);
     } else if (primary == nullptr) {
@@ -252,6 +253,8 @@ class Shard final : public ShardControl {
     RouteToReplica(kConfirm, &Chunk::HandleConfirm);
     RouteToPrimary(kStatus, &Primary::HandleStatus);
     RouteToPrimary(kConfirmed, &Primary::HandleConfirmed);
+    RouteToReplica(kPrepareSuccessor, &Chunk::HandlePrepareSuccessor);
+    RouteToReplica(kPredecessorReleased, &Chunk::HandlePredecessorReleased);
     RouteToReplica(kSeal, &Chunk::HandleSeal);
     RouteToReplica(kFetch, &Chunk::HandleFetch);
     RouteToReplica(kBeginCopy, &Chunk::HandleBeginCopy);
@@ -286,7 +289,7 @@ class Shard final : public ShardControl {
     // NOLINTBEGIN(performance-unnecessary-value-param): some handlers take the message by value.
     context_.rpc.Listen(notification, [this, handler](const std::shared_ptr<Channel>& channel,
                                                       Packet<Body> message) {
-      if (Chunk* chunk = FindReplica(message.body.address)) {
+      if (Chunk* chunk = FindReplica(GetAddress(message.body))) {
         (chunk->*handler)(channel, std::move(message));
       } else if constexpr (std::is_same_v<Body, ConfirmMessage>) {
         if (CLEAT_MUTATION("deleted_replica_confirms")) {

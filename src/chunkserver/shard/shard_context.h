@@ -101,6 +101,7 @@ struct ShardContext {
   Semaphore verify_steps{kBackgroundDepth};
   Semaphore scrubs{1};
   Semaphore handovers{kMaxConcurrentHandovers};
+  Instant next_handover_time = Instant::min();  // Of a direct one.
   RateLimiter copy_rate;
   RateLimiter scrub_rate;
 };

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "chunkserver/shard/volume_clients.h"
 #include "chunkserver/shard/volume_limiter.h"
 #include "chunkserver/shard_metrics.h"
 #include "scheduling/priority_budget.h"
@@ -20,6 +21,7 @@ struct ShardVolume {
   VolumeWaits waits;
   // The sum of all waits at the last two rotations, the older one first.
   std::array<uint64_t, 2> earlier_wait_us{};
+  VolumeClients clients;
 };
 
 // The volumes that have a replica on a shard. It must outlive them.

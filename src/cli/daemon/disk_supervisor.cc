@@ -15,6 +15,8 @@ namespace cleat {
 namespace {
 
 constexpr Duration kHandoverTimeout = 8s;
+// With the other two, it stays below TimeoutStopSec of the systemd unit.
+constexpr Duration kCatchUpTimeout = 10min;
 constexpr Duration kDiskStopTimeout = kHandoverTimeout + 12s;
 // A disk that starts for longer is reported, and no longer delays the readiness of the process.
 constexpr Duration kDiskStartTimeout = 10s;
@@ -50,11 +52,14 @@ DiskSupervisor::DiskSupervisor(const ChunkserverConfig& config, DaemonProcess& p
 }
 
 DiskSupervisor::~DiskSupervisor() {
+  ExtendStopDeadline();
   UpdateState([&] { is_stopping_ = true; });
-  const auto deadline = SteadyClock::now() + kDiskStopTimeout;
   for (DiskState& disk : disks_) {
     std::unique_lock lock(mutex_);
-    if (!changed_.wait_until(lock, deadline, [&] { return disk.is_finished; })) {
+    while (!disk.is_finished && SteadyClock::now() < stop_deadline_) {
+      changed_.wait_until(lock, SteadyClock::time_point(stop_deadline_));
+    }
+    if (!disk.is_finished) {
       spdlog::error("the disk of node {} ({}) did not stop within {}", disk.config.node_name,
                     disk.config.directory.string(), FormatDuration(kDiskStopTimeout));
       lock.unlock();
@@ -65,6 +70,10 @@ DiskSupervisor::~DiskSupervisor() {
     lock.unlock();
     disk.thread.join();
   }
+}
+
+void DiskSupervisor::ExtendStopDeadline() {
+  UpdateState([&] { stop_deadline_ = SteadyClock::now() + kDiskStopTimeout; });
 }
 
 Status DiskSupervisor::WaitForFirstListener() {
@@ -188,6 +197,11 @@ Status DiskSupervisor::RunNode(DiskState& disk) {
     disk.chunkserver = chunkserver.get();
   });
   const Status status = WaitForStop(disk);
+  if (status.ok()) {
+    RunTaskAndWait(control, [&] {
+      return chunkserver->PrepareStop(kCatchUpTimeout, [this] { ExtendStopDeadline(); });
+    });
+  }
   UpdateState([&] {
     disk.threads = nullptr;
     disk.chunkserver = nullptr;

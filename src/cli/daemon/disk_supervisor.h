@@ -57,6 +57,7 @@ class DiskSupervisor {
   // the node cannot run.
   Status RunNode(DiskState& disk);
   Status WaitForStop(DiskState& disk);
+  void ExtendStopDeadline();
   // Requires `mutex_`. Only from the disk's thread: Executor::Post writes to a descriptor.
   static void ForwardMetricsRequest(DiskState& disk);
   OtherDisks DescribeOtherDisks(const DiskState& disk, uint64_t device_id);
@@ -76,6 +77,7 @@ class DiskSupervisor {
   std::mutex mutex_;  // Guards the rest. Never held during a disk operation.
   std::condition_variable changed_;
   std::deque<DiskState> disks_;
+  std::chrono::steady_clock::time_point stop_deadline_;
   bool is_stopping_ = false;
   bool has_reported_ready_ = false;
 };

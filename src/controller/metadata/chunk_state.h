@@ -84,6 +84,8 @@ struct ChunkState {
   uint64_t allocated_bytes = 0;
   proto::PrimaryReport::Phase phase = proto::PrimaryReport::RECOVERING;
   bool has_unrepairable_data = false;
+  bool is_previous_epoch_released = false;
+  bool is_granted_in_advance = false;  // L7. Until the first review of the stored grant.
   // By member index: the primaries that the writer has recently been unable to use.
   uint8_t unusable_member_mask = 0;
   Instant marked_unusable_at;  // Of the last of them.
@@ -99,6 +101,9 @@ struct ChunkState {
   bool IsStored() const { return revision != 0; }
   bool IsAssignedTo(const NodeState& node) const {
     return record.FindAssignedIndex(node.id, node.GetDisk()).has_value();
+  }
+  NodeState* GetPredecessor() const {
+    return record.HasPredecessor() ? nodes[record.GetPredecessorIndex()] : nullptr;
   }
   NodeState* GetPrimary() const {
     return record.primary_index == kNoIndex ? nullptr : nodes[record.primary_index];

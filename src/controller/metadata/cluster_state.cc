@@ -233,6 +233,7 @@ void ClusterState::ApplyChunk(const ChunkRecord& record, Revision revision) {
   if (IsRevived(volume)) NoteSummaryChange(SummaryChange::kUrgent);
   if (record.epoch != chunk.record.epoch) {
     const auto phase = std::exchange(chunk.phase, proto::PrimaryReport::RECOVERING);
+    chunk.is_previous_epoch_released = phase == proto::PrimaryReport::RELEASED;
     chunk.failed_primary_index =
         phase == proto::PrimaryReport::RELEASED ? chunk.record.primary_index : kNoIndex;
   }

@@ -161,6 +161,12 @@ void GrantRelayedRequests(ClusterState& state, NodeState& node,
 void ApplyPrimaryReport(ClusterState& state, const NodeState& node,
                         const proto::PrimaryReport& report) {
   ChunkState* chunk = state.FindChunk({{report.volume_id()}, report.chunk_index()});
+  if (chunk != nullptr && chunk->GetPredecessor() == &node &&
+      chunk->record.epoch == report.epoch() + 1 &&
+      report.phase() == proto::PrimaryReport::RELEASED) {
+    chunk->is_previous_epoch_released = true;
+    state.QueueForReview(*chunk);
+  }
   if (chunk == nullptr || chunk->GetPrimary() != &node || chunk->record.epoch != report.epoch() ||
       chunk->record.primary_boot_count != node.record.boot_count() ||
       !proto::PrimaryReport::Phase_IsValid(report.phase())) {
@@ -257,7 +263,7 @@ bool IsHandoverFinished(const NodeState& node) {
              (chunk.record.successor_index != kNoIndex &&
               GetGrantStatus(chunk) == GrantStatus::kHeld);
     }
-    return false;
+    return chunk.GetPredecessor() == &node;
   });
 }
 
@@ -367,9 +373,15 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
   response.set_extra_copy_rate_percent(context.extra_copy_rate_percent);
   response.set_restore_version(context.state.cluster.record.restore_version());
   response.set_allows_floors(true);
+  response.set_tracks_predecessors(true);
   response.set_is_lease_renewed(is_served && RenewLease(context, node));
   response.set_needs_complete_report(context.reports.Update(node, context.Now()));
-  response.set_is_handover_finished(request.stats().is_stopping() && IsHandoverFinished(node));
+  if (request.stats().is_stopping()) {
+    response.set_is_handover_finished(IsHandoverFinished(node));
+    response.set_dependent_chunk_count(std::ranges::count_if(node.chunks, [&](const auto& entry) {
+      return IsOtherMemberCatchingUp(*entry.second, node);
+    }));
+  }
   response.set_is_removed(node.IsRemoved());
   summaries.AddToResponse(node, context.Now(), response);
   AddLostMembers(context.state, request.stats(), response);

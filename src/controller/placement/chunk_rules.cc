@@ -30,6 +30,15 @@ std::optional<uint8_t> SelectMember(Predicate is_eligible, Ranker get_rank) {
   return best;
 }
 
+GrantStatus GetLeaseStatus(const ChunkState& chunk, const NodeState& holder) {
+  const size_t withdrawal_count =
+      CountMembers([&](uint8_t index) { return chunk.nodes[index]->HasWithdrawnFrom(holder); });
+  const size_t required_count =
+      CLEAT_MUTATION("takeover_after_one_withdrawal") ? 1 : kReplicaCount - 1;
+  return holder.is_lease_expired || withdrawal_count >= required_count ? GrantStatus::kRevocable
+                                                                       : GrantStatus::kHeld;
+}
+
 bool CanHoldGrant(const NodeState& node) {
   return node.HasRunningShards() && !node.is_lease_expired && !node.is_being_replaced &&
          !node.session.stats.is_stopping() && !node.session.stats.is_clock_rate_wrong();
@@ -202,6 +211,21 @@ bool CanCommunicate(const NodeState& first, const NodeState& second) {
   return !first.HasWithdrawnFrom(second) && !second.HasWithdrawnFrom(first);
 }
 
+bool IsOtherMemberCatchingUp(const ChunkState& chunk, const NodeState& node) {
+  if (chunk.GetPrimary() == nullptr || chunk.has_unrepairable_data ||
+      chunk.nodes[kLearnerIndex] == &node ||
+      CountMembers([&](uint8_t index) { return IsReplicaOnline(chunk, index); }) < kReplicaCount) {
+    return false;
+  }
+  return CountMembers([&](uint8_t index) {
+           const NodeState& member = *chunk.nodes[index];
+           return &member != &node &&
+                  chunk.in_sync_boot_counts[index] != member.record.boot_count() &&
+                  member.IsWorking() && !member.IsFull() && !member.session.stats.is_stopping() &&
+                  !member.HasWithdrawnFrom(*chunk.GetPrimary());
+         }) > 0;
+}
+
 GrantStatus GetGrantStatus(const ChunkState& chunk) {
   const NodeState* primary = chunk.GetPrimary();
   if (primary == nullptr || primary->record.boot_count() != chunk.record.primary_boot_count ||
@@ -209,12 +233,20 @@ GrantStatus GetGrantStatus(const ChunkState& chunk) {
       primary->session.stats.has_stopped_shards()) {
     return GrantStatus::kEnded;
   }
-  const size_t withdrawal_count =
-      CountMembers([&](uint8_t index) { return chunk.nodes[index]->HasWithdrawnFrom(*primary); });
-  const size_t required_count =
-      CLEAT_MUTATION("takeover_after_one_withdrawal") ? 1 : kReplicaCount - 1;
-  return primary->is_lease_expired || withdrawal_count >= required_count ? GrantStatus::kRevocable
-                                                                         : GrantStatus::kHeld;
+  return GetLeaseStatus(chunk, *primary);
+}
+
+GrantStatus GetPredecessorStatus(const ChunkState& chunk) {
+  const NodeState* predecessor = chunk.GetPredecessor();
+  // A later process of its node reports the release, unless it runs on another disk.
+  if (predecessor == nullptr || chunk.is_previous_epoch_released ||
+      chunk.record.replicas[chunk.record.GetPredecessorIndex()].disk != predecessor->GetDisk() ||
+      predecessor->session.stats.has_stopped_shards() ||
+      chunk.phase == proto::PrimaryReport::AWAITING_MEMBERS ||
+      chunk.phase == proto::PrimaryReport::SERVING) {
+    return GrantStatus::kEnded;
+  }
+  return GetLeaseStatus(chunk, *predecessor);
 }
 
 bool IsServing(const ChunkState& chunk) {

@@ -30,6 +30,9 @@ bool IsReplicaInSync(const ChunkState& chunk, uint8_t index);
 bool HasSavedLearner(const ChunkState& chunk, uint8_t index);
 
 bool CanCommunicate(const NodeState& first, const NodeState& second);
+// Whether all members run, and one on another node than `node` is catching up. If `node` stopped,
+// the chunk would be left with at most one current copy.
+bool IsOtherMemberCatchingUp(const ChunkState& chunk, const NodeState& node);
 
 // The administrator has removed the node, and it does not run.
 bool IsDeclaredLost(const NodeState& node);
@@ -45,6 +48,8 @@ std::optional<uint8_t> FindLostRequiredMember(const ChunkState& chunk);
 const NodeState* FindAwaitedMember(const ChunkState& chunk);
 
 GrantStatus GetGrantStatus(const ChunkState& chunk);
+// The same for the previous epoch's grant, which outlasts the next one in a direct handover (L7).
+GrantStatus GetPredecessorStatus(const ChunkState& chunk);
 bool IsServing(const ChunkState& chunk);
 ChunkHealth ComputeHealth(const ChunkState& chunk);
 

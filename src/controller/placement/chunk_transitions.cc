@@ -52,7 +52,36 @@ void SetGrant(LeaderContext& context, ChunkRecord& record, uint8_t index, const 
   record.primary_index = index;
   record.primary_boot_count = node.record.boot_count();
   record.successor_index = kNoIndex;
+  record.predecessor_mask = 0;
   ++context.grant_count;
+}
+
+// L7. Otherwise the successor's grant follows the release.
+bool CanHandOverDirectly(const ChunkState& chunk, uint8_t successor_index) {
+  return IsServing(chunk) && chunk.record.required_member_mask == 0 &&
+         (successor_index == chunk.record.primary_index ||
+          CanSucceedPrimary(chunk, successor_index)) &&
+         chunk.GetPrimary()->session.stats.can_hand_over_directly() &&
+         chunk.nodes[successor_index]->session.stats.can_hand_over_directly();
+}
+
+void StoreHandover(LeaderContext& context, ChunkState& chunk, ChunkRecord record,
+                   uint8_t successor_index) {
+  if (CanHandOverDirectly(chunk, successor_index)) {
+    CLEAT_COVER("direct_handover");
+    ++context.handover_count;
+    chunk.is_granted_in_advance = true;
+    SetGrant(context, record, successor_index, *chunk.nodes[successor_index]);
+    if (successor_index != chunk.record.primary_index) {
+      record.predecessor_mask = 1U << chunk.record.primary_index;
+    }
+    if (record.learner_phase == LearnerPhase::kReady) {
+      record.learner_phase = LearnerPhase::kPromoting;
+    }
+  } else {
+    record.successor_index = successor_index;
+  }
+  context.writer.WriteChunk(chunk, record);
 }
 
 }  // namespace
@@ -166,9 +195,16 @@ void ClearRequiredMembers(LeaderContext& context, ChunkState& chunk) {
 
 void RequestHandover(LeaderContext& context, ChunkState& chunk, uint8_t successor_index) {
   CLEAT_COVER("planned_handover");
+  StoreHandover(context, chunk, chunk.record, successor_index);
+}
+
+void ClearPredecessor(LeaderContext& context, ChunkState& chunk) {
+  const GrantStatus status = GetPredecessorStatus(chunk);
+  if (status == GrantStatus::kHeld) return;
   ChunkRecord record = chunk.record;
-  record.successor_index = successor_index;
-  context.writer.WriteChunk(chunk, record);
+  record.predecessor_mask = 0;
+  context.writer.WriteChunk(chunk, record,
+                            status == GrantStatus::kRevocable ? chunk.GetPredecessor() : nullptr);
 }
 
 void AddLearner(LeaderContext& context, ChunkState& chunk, uint8_t replaced_index,
@@ -201,14 +237,11 @@ void CancelLearner(LeaderContext& context, ChunkState& chunk) {
 
 bool RequestPromotion(LeaderContext& context, ChunkState& chunk) {
   ChunkRecord record = chunk.record;
-  record.successor_index = record.primary_index;
-  if (record.primary_index == record.replaced_index) {
-    const std::optional<uint8_t> successor = SelectSuccessor(chunk);
-    if (!successor) return false;
-    record.successor_index = *successor;
-  }
+  const std::optional<uint8_t> successor_index =
+      record.primary_index == record.replaced_index ? SelectSuccessor(chunk) : record.primary_index;
+  if (!successor_index) return false;
   record.learner_phase = LearnerPhase::kReady;
-  context.writer.WriteChunk(chunk, record);
+  StoreHandover(context, chunk, record, *successor_index);
   return true;
 }
 
@@ -221,7 +254,7 @@ void StoreNextMembers(LeaderContext& context, ChunkState& chunk) {
 }
 
 bool IsSettled(const ChunkState& chunk) {
-  return !chunk.has_pending_write && !chunk.record.HasLearner() &&
+  return !chunk.has_pending_write && !chunk.record.HasLearner() && !chunk.record.HasPredecessor() &&
          chunk.record.successor_index == kNoIndex && IsServing(chunk);
 }
 

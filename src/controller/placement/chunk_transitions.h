@@ -26,8 +26,11 @@ void ClearRequiredMembers(LeaderContext& context, ChunkState& chunk);
 void AbandonMember(LeaderContext& context, ChunkState& chunk, uint8_t index);
 // Fences every writer epoch allocated so far, through the start of a new epoch.
 void FenceWriters(LeaderContext& context, ChunkState& chunk);
-// Asks the primary to release its grant. `successor_index` may be the primary's own.
+// Grants the next epoch in advance (L7), or else asks the primary to release its grant.
+// `successor_index` may be the primary's own.
 void RequestHandover(LeaderContext& context, ChunkState& chunk, uint8_t successor_index);
+// L7. Does nothing while the predecessor may admit writes.
+void ClearPredecessor(LeaderContext& context, ChunkState& chunk);
 
 void AddLearner(LeaderContext& context, ChunkState& chunk, uint8_t replaced_index,
                 const NodeState& target, bool is_balancing);

@@ -198,6 +198,8 @@ void Reconciler::Review(ChunkState& chunk) {
     if (!verifier_.VerifyChunk(chunk)) Defer(chunk);
   } else if (!chunk.IsStored()) {
     PlaceChunk(chunk);
+  } else if (chunk.record.HasPredecessor()) {
+    ClearPredecessor(context_, chunk);
   } else if (GetGrantStatus(chunk) == GrantStatus::kHeld) {
     AdvanceGrant(chunk);
   } else if (!GrantNextEpoch(context_, chunk)) {

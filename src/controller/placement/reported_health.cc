@@ -26,10 +26,11 @@ ChunkHealth PredictHealth(const ChunkState& chunk) {
 bool UpdateReportedHealth(ClusterState& state, ChunkState& chunk, Instant now) {
   const ChunkHealth health = ComputeHealth(chunk);
   ChunkHealth reported_health = health;
+  const bool is_handover = chunk.record.successor_index != kNoIndex || chunk.is_granted_in_advance;
+  chunk.is_granted_in_advance &= chunk.has_pending_write;
   if (health <= chunk.health || health > ChunkHealth::kUnavailable) {
     chunk.handover_deadline = Instant::min();
-  } else if (chunk.handover_deadline == Instant::min() &&
-             chunk.record.successor_index != kNoIndex) {
+  } else if (chunk.handover_deadline == Instant::min() && is_handover) {
     chunk.handover_deadline = now + kHandoverReportTimeout;
   }
   if (now < chunk.handover_deadline && health != ChunkHealth::kDamaged) {

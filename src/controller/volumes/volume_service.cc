@@ -336,8 +336,10 @@ proto::VolumeRoutes BuildRoutes(const VolumeState& volume, std::span<const uint6
   const auto add_route = [&](const ChunkState& chunk) {
     proto::ChunkRoute& route = *routes.add_chunks();
     route.set_index(chunk.record.chunk.index);
-    route.set_epoch(chunk.record.epoch);
-    const NodeState* primary = GetRoutablePrimary(chunk);
+    const bool uses_predecessor = GetPredecessorStatus(chunk) == GrantStatus::kHeld;  // L7
+    route.set_epoch(chunk.record.epoch - (uses_predecessor ? 1 : 0));
+    const NodeState* primary =
+        uses_predecessor ? chunk.GetPredecessor() : GetRoutablePrimary(chunk);
     route.set_is_unavailable(primary == nullptr || !IsServing(chunk));
     route.set_needs_witness(chunk.witness_wait != nullptr);
     if (primary == nullptr) return;

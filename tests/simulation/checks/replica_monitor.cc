@@ -48,16 +48,18 @@ void ReplicaMonitor::ObserveStatus(const StatusMessage& status) {
   if (const auto entry = chunk.promotions.find(address.epoch); entry != chunk.promotions.end()) {
     entry->second.replicated_seq = std::max(entry->second.replicated_seq, status.contiguous_seq);
     entry->second.started_followers.insert(address.replica_id);
-  } else {
-    chunk.replicated_seq = std::max(chunk.replicated_seq, status.contiguous_seq);
+    if (address.replica_id == entry->second.learner_id) return;
   }
+  chunk.replicated_seq = std::max(chunk.replicated_seq, status.contiguous_seq);
 }
 
 void ReplicaMonitor::ObserveRecord(const ChunkRecord& record) {
   ChunkHistory& chunk = chunks_[record.chunk];
   const std::optional<ChunkRecord> previous = std::exchange(chunk.record, record);
   for (const ReplicaRecord& replica : record.replicas) replica_nodes_[replica.id] = replica.node;
-  if (record.learner_phase == LearnerPhase::kPromoting) chunk.promotions[record.epoch];
+  if (record.learner_phase == LearnerPhase::kPromoting) {
+    chunk.promotions[record.epoch].learner_id = record.replicas[kLearnerIndex].id;
+  }
   // A chunk that the backup lacked is verified without being stored first. Its epoch then jumps,
   // and it has no primary.
   if (previous && record.is_unverified == 0 &&

@@ -50,6 +50,7 @@ class ReplicaMonitor {
 
   // An epoch that changes the members, until they are stored.
   struct Promotion {
+    ReplicaId learner_id;  // Its log does not count yet.
     Seq replicated_seq = 0;
     std::set<ReplicaId> started_followers;
   };

@@ -18,11 +18,11 @@ Task<> DrainFor(FaultContext& context, std::string name, Duration duration) {
   std::ignore = co_await administrator.SetDraining(name, false);
 }
 
-// Completes when a chunk's learner is in that phase. Returns the chunk's record.
+// Completes when a chunk's learner is in that phase or a later one. Returns the chunk's record.
 Task<ChunkRecord> WaitForLearnerPhase(FaultContext& context, LearnerPhase phase) {
   while (true) {
     const ChunkRecord record = co_await context.cluster.WaitForChunkRecord();
-    if (record.learner_phase == phase) co_return record;
+    if (record.learner_phase >= phase) co_return record;
   }
 }
 
@@ -63,7 +63,9 @@ Task<> InterruptPromotion(FaultContext& context) {
   const Duration duration = random.DrawLogUniformDuration({30ms, 600ms});
   context.StartFault(WithholdRecords(context, FindPrimaryNode(context, record), duration));
   context.workload.StartBurst();
-  record = co_await WaitForLearnerPhase(context, LearnerPhase::kPromoting);
+  if (record.learner_phase == LearnerPhase::kReady) {
+    record = co_await WaitForLearnerPhase(context, LearnerPhase::kPromoting);
+  }
   Node& primary = FindPrimaryNode(context, record);
   if (random.DrawBool(0.3)) {
     Node& learner = *context.cluster.FindNode(record.replicas[kLearnerIndex].node);

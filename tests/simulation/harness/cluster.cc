@@ -23,6 +23,11 @@ void ScheduleCrash(Simulation& simulation, SimulatedProcess& process) {
   simulation.Schedule({}, [&process] { process.Crash(); });
 }
 
+Task<> StopChunkserver(Chunkserver& chunkserver) {
+  co_await chunkserver.PrepareStop(/*timeout=*/30s, [] {});
+  co_await chunkserver.Stop(kHandoverTimeout);
+}
+
 Task<> CrashAfter(Task<> shutdown, Simulation& simulation, SimulatedProcess& process) {
   co_await shutdown;
   ScheduleCrash(simulation, process);
@@ -137,9 +142,8 @@ void Cluster::StopNodeGracefully(Node& node) {
   process.GetLoop()->Post([this, &process, chunkserver = std::exchange(node.chunkserver, nullptr),
                            controller = std::exchange(node.controller, nullptr)] {
     if (chunkserver == nullptr && controller == nullptr) return;
-    process.Emplace<Task<>>(
-        CrashAfter(chunkserver ? chunkserver->Stop(kHandoverTimeout) : controller->Resign(),
-                   simulation_, process));
+    process.Emplace<Task<>>(CrashAfter(
+        chunkserver ? StopChunkserver(*chunkserver) : controller->Resign(), simulation_, process));
   });
 }
 
