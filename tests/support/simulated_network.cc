@@ -205,6 +205,7 @@ void SimulatedNetwork::CreateStream(Socket& sender) {
       scheduler_, next_stream_id_++, make_end(sender, GetLinks(sender.port->machine).egress),
       make_end(receiver, GetLinks(receiver.port->machine).ingress), options_.latency,
       options_.socket_buffer_bytes);
+  if (options_.has_shared_link_queues) sender.stream->ShareLinkQueues();
 }
 
 void SimulatedNetwork::Send(Transmission transmission) {

@@ -28,6 +28,9 @@ struct NetworkOptions {
   DurationRange reorder_delay = {10us, 50ms};  // Also the delay of a duplicate.
   uint64_t socket_buffer_bytes = 256 * kKiB;   // In flight and not counted by GetQueuedBytes.
   uint64_t max_queued_bytes = 128 * kMiB;
+  // With Simulation::LimitCapacity: each link is one FIFO queue, as in a switch, and new
+  // connections use a SendWindow.
+  bool has_shared_link_queues = false;
 };
 
 enum class PartitionMode : uint8_t {

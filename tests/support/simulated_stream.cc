@@ -29,9 +29,29 @@ WorkClass SimulatedStream::SelectClass(End& end, uint64_t offset) {
   return is_demoted ? WorkClass::kBacklog : work_class;
 }
 
+void SimulatedStream::ShareLinkQueues() {
+  id_ = 0;
+  segment_bytes_ = 9000;
+  send_window_.emplace();
+}
+
+// A segment counts as acknowledged once it is in the receiver's buffer.
+bool SimulatedStream::HasRoomInSendWindow() {
+  if (!send_window_ || sender_.get_work_class() == WorkClass::kForeground) return true;
+  const auto has_room = [this] {
+    return sent_offset_ - buffered_offset_ < send_window_->GetBytes();
+  };
+  if (const Instant now(scheduler_.GetTime()); !has_room() && send_window_->IsUpdateDue(now)) {
+    send_window_->UpdateWindow(
+        {buffered_offset_, latency_.usual.min, latency_.usual.max, segment_bytes_}, now);
+  }
+  return has_room();
+}
+
 void SimulatedStream::ScheduleSend() {
+  if (send_window_ && sent_offset_ == queued_offset_) send_window_->RecordIdleSender();
   if (sent_offset_ == queued_offset_ || sent_offset_ - received_offset_ >= window_bytes_ ||
-      std::exchange(is_send_scheduled_, true)) {
+      !HasRoomInSendWindow() || std::exchange(is_send_scheduled_, true)) {
     return;
   }
   SimulatedCpu& cpu = *sender_.loop->GetCpu();
@@ -44,8 +64,7 @@ void SimulatedStream::ScheduleSend() {
 
 void SimulatedStream::SendSegment() {
   is_send_scheduled_ = false;
-  const uint64_t byte_count =
-      std::min(queued_offset_ - sent_offset_, SimulatedLink::kMaxSegmentBytes);
+  const uint64_t byte_count = std::min(queued_offset_ - sent_offset_, segment_bytes_);
   const size_t message_count = FindMessage(sent_offset_ + byte_count) - FindMessage(sent_offset_);
   sent_offset_ += byte_count;
   SimulatedCpu& cpu = *sender_.loop->GetCpu();

@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 
+#include "scheduling/send_window.h"
 #include "support/simulated_link.h"
 #include "support/simulated_loop.h"
 
@@ -30,6 +31,8 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
         latency_(latency),
         window_bytes_(window_bytes) {}
 
+  // See NetworkOptions::has_shared_link_queues.
+  void ShareLinkQueues();
   // `on_receipt` runs on the receiver's thread, unless that has stopped.
   void SendMessage(uint64_t byte_count, bool is_bulk, Callback<> on_receipt);
 
@@ -47,6 +50,7 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
   // Returns the first message that ends after `offset`.
   std::deque<PendingMessage>::iterator FindMessage(uint64_t offset);
   WorkClass SelectClass(End& end, uint64_t offset);
+  bool HasRoomInSendWindow();
   void ScheduleSend();
   void SendSegment();
   void PropagateSegment(uint64_t byte_count);
@@ -56,12 +60,14 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
   void ReceiveSegment();
 
   Scheduler& scheduler_;
-  const uint64_t id_;
+  uint64_t id_;
   End sender_;
   End receiver_;
   const LatencyModel& latency_;
   const uint64_t window_bytes_;
   std::deque<PendingMessage> messages_;  // Not completely received.
+  std::optional<SendWindow> send_window_;
+  uint64_t segment_bytes_ = SimulatedLink::kMaxSegmentBytes;
   uint64_t queued_offset_ = 0;
   uint64_t sent_offset_ = 0;
   uint64_t buffered_offset_ = 0;

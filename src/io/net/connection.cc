@@ -129,9 +129,17 @@ void Connection::SendFrames() {
   do {
     SendSlice(now);
   } while (writable_ && HasDueBytes(now) && GetSendClass() == WorkClass::kForeground);
+  if (owner_->GetWorkClass() != WorkClass::kForeground) UpdateSendWindow(now);
   owner_->HandleSendProgress();
   ScheduleSend();
   ScheduleReceive();
+}
+
+void Connection::UpdateSendWindow(Instant now) {
+  if (send_window_.GetBytes() == 0 || (!writable_ && send_window_.IsUpdateDue(now))) {
+    ApplySendWindow(socket_.fd.get(), send_window_, now);
+  }
+  if (!HasDueBytes(now)) send_window_.RecordIdleSender();
 }
 
 void Connection::SendSlice(Instant now) {

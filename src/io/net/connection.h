@@ -10,6 +10,7 @@
 #include "io/net/frame.h"
 #include "io/net/handshake.h"
 #include "io/net/receive_budget.h"
+#include "scheduling/send_window.h"
 
 namespace cleat {
 
@@ -92,6 +93,7 @@ class Connection final : public std::enable_shared_from_this<Connection>,
     return SelectClass(!queue_.IsEmpty() && queue_.IsNextFrameBulk());
   }
   void SendFrames();
+  void UpdateSendWindow(Instant now);
   void SendSlice(Instant now);
   std::string_view EncryptSlice(Instant now);
   std::string_view TakePlaintextSlice(Instant now);
@@ -119,6 +121,7 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   FrameQueue& queue_;
   const uint64_t pause_threshold_bytes_;
 
+  SendWindow send_window_;
   bool writable_ = true;
   int send_errno_ = 0;
   bool has_send_progressed_ = false;  // Only then may the next slice precede waiting ones.

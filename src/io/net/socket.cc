@@ -103,6 +103,26 @@ void SetSendTimeout(int fd, Duration timeout) {
   setsockopt(fd, IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms, sizeof(timeout_ms));
 }
 
+void ApplySendWindow(int fd, SendWindow& window, Instant now) {
+  // By default, net.core.wmem_max allows little more. The kernel sizes a larger buffer itself.
+  constexpr uint64_t kMaxFixedBufferBytes = 400 * kKiB;
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (getsockopt(fd, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) return;
+  const uint64_t previous_bytes = window.GetBytes();
+  window.UpdateWindow({info.tcpi_bytes_acked, 1us * std::min(info.tcpi_min_rtt, info.tcpi_rtt),
+                       1us * info.tcpi_rtt, info.tcpi_advmss},
+                      now);
+  if (window.GetBytes() == previous_bytes) return;
+  if (window.GetBytes() > kMaxFixedBufferBytes) {
+    const int lock_mask = 0;
+    setsockopt(fd, SOL_SOCKET, SO_BUF_LOCK, &lock_mask, sizeof(lock_mask));
+    return;
+  }
+  const auto half_bytes = static_cast<int>(window.GetBytes() / 2);  // The kernel doubles it.
+  setsockopt(fd, SOL_SOCKET, SO_SNDBUF, &half_bytes, sizeof(half_bytes));
+}
+
 TransferCounters ReadTransferCounters(int fd) {
   tcp_info info{};
   socklen_t size = sizeof(info);

@@ -11,6 +11,7 @@
 #include "base/tuning.h"
 #include "io/loop/fd_watcher.h"
 #include "io/network.h"
+#include "scheduling/send_window.h"
 
 namespace cleat {
 
@@ -39,6 +40,8 @@ Result<UniqueFd> CreateTcpSocket(const SocketAddress& address,
 void SetSendTimeout(int fd, Duration timeout);
 // Returns zeros on an error.
 TransferCounters ReadTransferCounters(int fd);
+// Updates `window`, and makes it the size of the send buffer.
+void ApplySendWindow(int fd, SendWindow& window, Instant now);
 
 // As Status::FromErrno, with the code kUnavailable: the peer or the network may recover.
 Status MakeSocketError(int error_number, std::string_view operation);
