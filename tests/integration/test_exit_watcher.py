@@ -7,7 +7,7 @@ from harness.command import wait_until
 
 
 def find_watcher(node):
-    [pid] = Path(f"/proc/{node.pid}/task/{node.pid}/children").read_text().split()
+    [pid, _] = Path(f"/proc/{node.pid}/task/{node.pid}/children").read_text().split()
     return Path(f"/proc/{pid}")
 
 

@@ -1,7 +1,9 @@
 #include "cli/daemon/exit_watcher.h"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -9,7 +11,23 @@
 #include <cerrno>
 #include <csignal>
 
+// glibc's other name for clone(2). Sanitizers intercept `clone`, and treat it as a fork.
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" int __clone(int (*function)(void*), void* stack, int flags, void* argument, ...);
+
 namespace cleat {
+namespace {
+
+// It shares the thread-local storage of the parent's main thread, so it makes only system calls.
+[[clang::disable_sanitizer_instrumentation]] int HoldMemoryUntilExit(void* pipe_ends) {
+  const int* ends = static_cast<const int*>(pipe_ends);
+  syscall(SYS_close, ends[1]);
+  syscall(SYS_prctl, PR_SET_NAME, "cleat-memory");
+  char byte = 0;
+  return static_cast<int>(syscall(SYS_read, ends[0], &byte, 1));
+}
+
+}  // namespace
 
 Result<std::unique_ptr<ExitWatcher>> ExitWatcher::Start(Callback<> on_exit) {
   std::array<int, 2> ends{};
@@ -20,7 +38,11 @@ Result<std::unique_ptr<ExitWatcher>> ExitWatcher::Start(Callback<> on_exit) {
   UniqueFd write_end(ends[1]);
   const pid_t pid = fork();
   if (pid < 0) return Status::FromErrno(errno, "cannot fork the exit watcher");
-  if (pid > 0) return std::make_unique<ExitWatcher>(pid, std::move(write_end));
+  if (pid > 0) {
+    auto watcher = std::make_unique<ExitWatcher>(pid, std::move(write_end));
+    CLEAT_RETURN_IF_ERROR(watcher->StartMemoryHolder(read_end));
+    return watcher;
+  }
 
   write_end = UniqueFd();
   prctl(PR_SET_NAME, "cleat-watcher");
@@ -30,9 +52,21 @@ Result<std::unique_ptr<ExitWatcher>> ExitWatcher::Start(Callback<> on_exit) {
   _exit(0);
 }
 
+// The kernel frees a killed process's memory before it closes the pipe, which takes tens of
+// milliseconds. A second child that shares the address space does that work afterwards instead.
+Status ExitWatcher::StartMemoryHolder(const UniqueFd& read_end) {
+  holder_pipe_ends_ = {read_end.get(), write_end_.get()};
+  holder_pid_ = __clone(HoldMemoryUntilExit, holder_stack_.data() + holder_stack_.size(),
+                        CLONE_VM | SIGCHLD, holder_pipe_ends_.data());
+  return holder_pid_ < 0 ? Status::FromErrno(errno, "cannot fork the exit watcher") : Status();
+}
+
 ExitWatcher::~ExitWatcher() {
-  kill(pid_, SIGKILL);
-  waitpid(pid_, nullptr, 0);
+  for (const pid_t pid : {pid_, holder_pid_}) {
+    if (pid < 0) continue;
+    kill(pid, SIGKILL);
+    waitpid(pid, nullptr, 0);
+  }
 }
 
 }  // namespace cleat

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include <array>
 #include <memory>
 
 #include "base/callback.h"
@@ -23,7 +24,12 @@ class ExitWatcher {
   ~ExitWatcher();
 
  private:
+  Status StartMemoryHolder(const UniqueFd& read_end);
+
   pid_t pid_;
+  pid_t holder_pid_ = -1;
+  std::array<int, 2> holder_pipe_ends_{};
+  alignas(16) std::array<char, 64 * 1024> holder_stack_;
   UniqueFd write_end_;  // Of a pipe. It closes when the last thread releases the descriptor table.
 };
 
