@@ -21,25 +21,39 @@ Status CheckBlockRange(ByteRange range) {
           range.offset, range.length};
 }
 
+// Lets foreground work run after each kBytesPerSlice. A cached record is read without any wait.
+struct SliceCounter {
+  Task<> AddBytes(uint64_t bytes) {
+    slice_bytes += bytes;
+    if (slice_bytes < kBytesPerSlice) co_return;
+    slice_bytes = 0;
+    co_await executor.WaitForSlice(WorkClass::kRepair);
+  }
+
+  Executor& executor;
+  uint64_t slice_bytes = 0;
+};
+
 // Starts reading the first records of `runs`, up to the first that is not logged. Only a single
 // record exceeds `max_bytes`.
-std::vector<Task<Result<Record>>> StartRecordReads(RecordLog& log, const LogRuns& runs,
-                                                   uint64_t max_bytes) {
+Task<std::vector<Task<Result<Record>>>> StartRecordReads(RecordLog& log, const LogRuns& runs,
+                                                         uint64_t max_bytes, SliceCounter& slices) {
   std::vector<Task<Result<Record>>> reads;
   uint64_t total_bytes = 0;
   for (const LogRun& run : runs) {
     for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
       const std::optional<RecordHeader> header = log.FindHeader(run.epoch, seq);
-      if (!header || reads.size() == kMaxFetchRecords) return reads;
+      if (!header || reads.size() == kMaxFetchRecords) co_return reads;
       total_bytes += header->GetPayloadBytes();
-      if (total_bytes > max_bytes && !reads.empty()) return reads;
+      if (total_bytes > max_bytes && !reads.empty()) co_return reads;
       reads.push_back(log.ReadRecord(run.epoch, seq));
+      co_await slices.AddBytes(kBlockBytes + header->GetPayloadBytes());
     }
   }
-  return reads;
+  co_return reads;
 }
 
-Packet<Empty> EncodeRecords(const std::vector<Record>& records) {
+Task<Packet<Empty>> EncodeRecords(const std::vector<Record>& records, SliceCounter& slices) {
   std::string headers;
   size_t payload_bytes = 0;
   for (const Record& record : records) {
@@ -52,9 +66,10 @@ Packet<Empty> EncodeRecords(const std::vector<Record>& records) {
     char* output = packet.payload.data();
     for (const Record& record : records) {
       output = std::ranges::copy(record.payload.view(), output).out;
+      co_await slices.AddBytes(record.payload.size());
     }
   }
-  return packet;
+  co_return packet;
 }
 
 }  // namespace
@@ -80,8 +95,9 @@ Response<Empty> ServeFetch(Replica& replica, Packet<ReplicaAddress> request) {
       DecodeDiskLatency(request.payload) + replica.GetContext().store.GetStats().log_write_latency);
   Status failure(StatusCode::kNotFound);
   std::vector<Record> records;
-  for (const Task<Result<Record>>& read :
-       StartRecordReads(replica.GetRecordLog(), *runs, max_bytes)) {
+  SliceCounter slices{replica.GetContext().runtime.executor};
+  const auto reads = co_await StartRecordReads(replica.GetRecordLog(), *runs, max_bytes, slices);
+  for (const Task<Result<Record>>& read : reads) {
     Result<Record> record = co_await read;
     if (!record.ok()) {
       failure = record.status();
@@ -91,7 +107,7 @@ Response<Empty> ServeFetch(Replica& replica, Packet<ReplicaAddress> request) {
   }
   if (records.empty()) co_return failure;
   CLEAT_CHECK(replica.GetSealedEpoch() == request.body.epoch);  // C3
-  co_return EncodeRecords(records);
+  co_return co_await EncodeRecords(records, slices);
 }
 
 Result<Packet<Empty>> EncodeLostRecord(const Replica& replica,
