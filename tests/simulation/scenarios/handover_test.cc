@@ -108,9 +108,8 @@ TEST_F(HandoverTest, StallOfGracefulStopExcludesTheController) {
 class PromotionTest : public HandoverTest, public testing::WithParamInterface<bool> {};
 
 TEST_P(PromotionTest, StallOfMembershipChangeExcludesTheController) {
-  StartLoad({.chunkserver_count = 4}, /*has_reads=*/true);
+  StartLoad({.chunkserver_count = 4, .rack_count = 4}, /*has_reads=*/true);
   Node& node = GetParam() ? FindPrimary() : *FindBackups()[0];
-  cluster->AddChunkserver(/*rack_index=*/4);
   SlowDownController();
   ASSERT_TRUE(
       IsOk(cluster->RunTask(GetAdministrator().SetDraining(node.GetName(), true)).status()));
@@ -140,7 +139,7 @@ TEST_F(HandoverTest, SuccessorOutlastsTheLossOfItsPredecessor) {
 }
 
 TEST_F(HandoverTest, ChunkOutlastsTheLossOfTheSuccessor) {
-  StartLoad({.chunkserver_count = 4});
+  StartLoad({.chunkserver_count = 4, .rack_count = 4});
   const auto drain = GetAdministrator().SetDraining(FindPrimary().GetName(), true);
   const ChunkRecord record = WaitForPredecessor();
   cluster->FindNode(record.replicas[record.primary_index].node)->machine.LosePower();
@@ -149,9 +148,9 @@ TEST_F(HandoverTest, ChunkOutlastsTheLossOfTheSuccessor) {
 
 // The protocol monitor reports a successor that begins while its predecessor admits writes.
 TEST_F(HandoverTest, PredecessorServesUntilItLearnsOfTheGrant) {
-  StartLoad({.chunkserver_count = 4});
+  StartLoad();
   Node& primary = FindPrimary();
-  const auto drain = GetAdministrator().SetDraining(primary.GetName(), true);
+  cluster->StopNodeGracefully(primary);
   WaitForPredecessor();
   cluster->Isolate(primary, cluster->ListNodes(NodeKind::kController), PartitionMode::kDelay);
   simulation.RunFor(1400ms);
@@ -166,11 +165,12 @@ TEST_F(HandoverTest, GracefulStopWaitsForTheMemberThatCatchesUp) {
   Node& second = FindPrimary();
   StopGracefully(first);
   simulation.RunFor(300ms);
-  cluster->SetMessageFilter(
-      [&](const NetworkPort& from, const NetworkPort&, const Message& message) {
-        const bool is_dropped = from.machine == first.GetName() && MatchMessage(message, kFetch);
-        return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
-      });
+  cluster->SetMessageFilter([&](const NetworkPort& from, const NetworkPort&,
+                                const Message& message) {
+    const bool is_dropped = from.machine == first.GetName() &&
+                            (MatchMessage(message, kFetch) || MatchMessage(message, kBeginCopy));
+    return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
   cluster->StartNode(first);
   ASSERT_TRUE(cluster->RunUntil([&] { return first.is_ready; }, 5s));
   cluster->StopNodeGracefully(second);
