@@ -31,7 +31,7 @@ from suite.targets import ROOFLINE_ID, list_roofline_metrics, list_rows
 REPOSITORY = Path(__file__).resolve().parent.parent
 BUILD_DIRECTORY = REPOSITORY / "build"
 SYSTEM_NAMES = ("cleat", "baseline", "ceph", "roofline")
-PROFILE_PREFIXES = ("memory", "emulated", "reference", "disk")
+PROFILE_PREFIXES = ("memory", "reference", "disk")
 
 
 def parse_seconds(text: str) -> float:

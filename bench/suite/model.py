@@ -25,10 +25,7 @@ DISK = Profile("disk", uses_disk=True)
 REFERENCE = Profile("reference", False, ("--disk-latency", "50us", "--network-latency", "25us"))
 SLOW_BULK = Profile(
     "reference, bulk +20 ms", False, (*REFERENCE.injection_options, "--bulk-write-latency", "20ms"))
-# The least injection that selects the emulated disk, which copies on the shard's thread. Commit
-# 9f2d265 does so on tmpfs in every profile, so this is its equivalent of MEMORY.
-EMULATED_MEMORY = Profile("emulated memory", False, ("--bulk-write-latency", "1ns"))
-PROFILES = (MEMORY, EMULATED_MEMORY, REFERENCE, SLOW_BULK, DISK)
+PROFILES = (MEMORY, REFERENCE, SLOW_BULK, DISK)
 
 
 # In place of a `cleat bench` preset, selects the measurements of `cleat-roofline`.

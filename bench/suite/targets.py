@@ -3,8 +3,8 @@
 from collections.abc import Callable
 from dataclasses import replace
 
-from .model import (DISK, EMULATED_MEMORY, ROOFLINE_PRESET, MEMORY, REFERENCE, SLOW_BULK, Cost,
-                    Fault, Interface, Load, Profile, RunResult, Stream, VolumeSet)
+from .model import (DISK, MEMORY, REFERENCE, ROOFLINE_PRESET, SLOW_BULK, Cost, Fault, Interface,
+                    Load, Profile, RunResult, Stream, VolumeSet)
 from .rows import Curve, Metric, RateSearch, Row, select_field, select_optional_field
 
 ROOFLINE_ID = "ROOFLINE"
@@ -17,8 +17,6 @@ FLEET_VOLUMES = VolumeSet(20, 20, layout_preset="database", working_set_fraction
 # Runs of a few seconds miss checkpoints, so the mix runs for 30 s by default.
 MIX_TIME_FRACTION = 3
 PEAK_CLIENT_COUNT = 4
-# The targets of the memory profile that are also measured on the emulated disk.
-BASELINE_COMPARISON_IDS = ("T1", "T5", "T6", "T7", "T8", "T10")
 # Longer than a lease.
 IDLE_S = 12
 # For a closed loop's median, which needs few samples.
@@ -319,6 +317,10 @@ def list_rows() -> list[Row]:
         *list_reference_mix_metrics(),
         *list_disk_mix_metrics(),
         *list_front_end_metrics(),
+        *list_open_loop_metrics(
+            "T21", Load(DISK, "t21", VolumeSet(1, 1, "t21", 1 / 8, interface=Interface.NBD),
+                        time_fraction=MIX_TIME_FRACTION),
+            "commit", "through NBD beside 40 MiB/s, commit", "1", "3"),
         *list_bulk_writer_metrics(),
         *list_closed_loop_metrics(),
         *list_peak_metrics(1),
@@ -328,7 +330,4 @@ def list_rows() -> list[Row]:
         *list_nbd_metrics(),
         *list_size_metrics(),
         *list_roofline_metrics()]
-    rows += [replace(row, load=replace(row.load, profile=EMULATED_MEMORY), target="")
-             for row in rows
-             if row.load.profile == MEMORY and row.target_id in BASELINE_COMPARISON_IDS]
     return sorted(rows, key=lambda row: int(row.target_id[1:]) if row.target_id[0] == "T" else 99)

@@ -64,7 +64,7 @@ void DefineBench(Command cleat) {
   command.AddOption("NAME", options.volume_names, "Volumes: new, or used only by this command");
   command
       .AddOption("--workload", arguments.workload_name,
-                 "TOML file, or preset: database, commit-log, flood, t1 to t12, t10-peak, t16")
+                 "TOML file, or preset: database, commit-log, flood, t1 to t12, t10-peak, t16, t21")
       .SetValueName("FILE_OR_PRESET");
   AddOverride(command, arguments, "--rate", &Workload::rate,
               "Open-loop requests per second over all volumes (the presets count writes)");

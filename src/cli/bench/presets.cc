@@ -165,6 +165,27 @@ alignment = "16KiB"
 size = "2MiB"
 )";
 
+constexpr const char* kBulkLoad = R"(# `rate` commits a second, beside 40 MiB/s to the same chunk.
+rate = 400
+working_set = "512MiB"
+max_chunks = 1
+
+[[stream]]
+name = "commit"
+region = "log"
+pattern = "sequential"
+depth = 1
+group_commit = "128KiB"
+size = "4KiB"
+
+[[stream]]
+name = "batch"
+share = 0.1
+arrival = "periodic"
+pattern = "sequential"
+size = "1MiB"
+)";
+
 std::map<std::string, std::string> MakePresets() {
   const std::string header = "working_set = \"4GiB\"\n";
   const std::string fleet_mix = FormatDatabaseMix(6000, "4GiB", "");
@@ -189,6 +210,7 @@ std::map<std::string, std::string> MakePresets() {
       {"t11", fleet_mix},
       {"t12", peak_writes},
       {"t16", kOneDatabase},
+      {"t21", kBulkLoad},
   };
 }
 
