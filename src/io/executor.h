@@ -17,8 +17,9 @@ class Executor {
   // Loop thread only. Completes once the loop has handled the events that it has already received,
   // and before it submits I/O or sleeps. Awaiting it batches work without adding latency.
   virtual Task<> Yield() = 0;
-  // Loop thread only. Completes when `work_class`, which is not the foreground, may run for tens of
-  // microseconds. The loop submits I/O and handles new events between slices.
+  // Loop thread only. Completes when `work_class` may run for tens of microseconds. The loop
+  // submits I/O and handles new events between slices. For WorkClass::kForeground, it is complete
+  // on return unless the loop is saturated.
   virtual Task<> WaitForSlice(WorkClass work_class) = 0;
   // Loop thread only. Runs `work`, which processes `byte_count` bytes for WorkClass::kReplication,
   // inline or on another thread. It must own all that it uses: destroying the Task does not stop

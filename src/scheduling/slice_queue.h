@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 
 #include "base/callback.h"
 #include "base/ids.h"
@@ -12,14 +13,16 @@ namespace cleat {
 
 // Divides the time of one thread. Work other than the foreground's runs in slices of tens of
 // microseconds, whenever no foreground work is ready, and for a third of the time if some always
-// is. It does no I/O and reads no clock.
+// is. Slices of WorkClass::kForeground precede the others in the same way, and leave them half of
+// the time of all slices. It does no I/O and reads no clock.
 class SliceQueue {
  public:
-  bool IsEmpty() const { return classes_.IsEmpty(); }
+  bool IsEmpty() const { return classes_.IsEmpty() && foreground_slices_.empty(); }
 
   // The volumes of one class take turns, and the slices of one volume run in order. `volume` is
   // that of a client's credential.
   void PushBack(WorkClass work_class, Callback<> slice, VolumeId volume = {}) {
+    if (work_class == WorkClass::kForeground) return foreground_slices_.push_back(std::move(slice));
     if (CLEAT_MUTATION("schedule_by_connection")) volume = {};
     AddTurn(work_class).PushBack(volume, kVolumeQuantum, std::move(slice));
   }
@@ -43,15 +46,27 @@ class SliceQueue {
   }
   // Requires !IsEmpty(). Run the slice, and then call ChargeSlice.
   Callback<> PopSlice() {
+    if (foreground_slices_.empty() || classes_.IsEmpty()) foreground_slice_lead_ = {};
+    if (!foreground_slices_.empty() && foreground_slice_lead_ <= kMaxForegroundLead) {
+      running_class_ = WorkClass::kForeground;
+      Callback<> slice = std::move(foreground_slices_.front());
+      foreground_slices_.pop_front();
+      return slice;
+    }
     running_class_ = classes_.Pop();
     return GetSlices(running_class_).Pop();
   }
   void ChargeSlice(Duration time) {
     // A longer time is a pause of the whole thread, and no fault of the class.
     time = std::clamp(time, 1ns, kMaxForegroundLead);
+    foreground_lead_ = std::max(foreground_lead_ - 2 * time, 0ns);
+    if (running_class_ == WorkClass::kForeground) {
+      foreground_slice_lead_ += time;
+      return;
+    }
+    foreground_slice_lead_ = std::max(foreground_slice_lead_ - time, 0ns);
     classes_.Charge(time.count());
     GetSlices(running_class_).Charge(time.count());
-    foreground_lead_ = std::max(foreground_lead_ - 2 * time, 0ns);
   }
 
  private:
@@ -75,6 +90,8 @@ class SliceQueue {
   WorkClass running_class_ = WorkClass::kBacklog;
   // How far the foreground has exceeded its share since it last had no work.
   Duration foreground_lead_{};
+  std::deque<Callback<>> foreground_slices_;
+  Duration foreground_slice_lead_{};  // The same for those, against the other slices.
 };
 
 }  // namespace cleat

@@ -48,8 +48,13 @@ Task<> SimulatedLoop::Yield() {
 Task<> SimulatedLoop::WaitForSlice(WorkClass work_class) {
   const Promise<> promise;
   Callback<> resume = [promise] { promise.Set(); };
-  cpu_ ? cpu_->PushSlice(work_class, std::move(resume))
-       : DispatchAfter(scheduler_.GetRandom().DrawDuration(kSliceLatency), std::move(resume));
+  if (cpu_) {
+    cpu_->PushSlice(work_class, std::move(resume));
+  } else if (work_class == WorkClass::kForeground) {
+    resume();  // A loop whose callbacks take no time is never saturated.
+  } else {
+    DispatchAfter(scheduler_.GetRandom().DrawDuration(kSliceLatency), std::move(resume));
+  }
   return promise.GetTask();
 }
 

@@ -72,6 +72,9 @@ Task<> ReadService::ReadLocalReplica(std::unique_ptr<PendingRead> read) {
   ClientReply& reply = read->reply;
   const Instant arrival_time = read->start_time;
   const bool is_bulk = range.length > kMaxSmallPayloadBytes;
+  const WorkClass work_class =
+      !is_bulk && reply.RequestsPriority() ? WorkClass::kForeground : WorkClass::kBacklog;
+  if (work_class == WorkClass::kForeground) co_await context_.read_scheduler.WaitForTurn();
   if (is_bulk) {
     read->bulk_permit = co_await context_.bulk_read_bytes.Acquire(range.length);
     read->start_time = context_.Now();
@@ -82,8 +85,6 @@ Task<> ReadService::ReadLocalReplica(std::unique_ptr<PendingRead> read) {
     reply.SendStatus(Status(StatusCode::kOverloaded, "earlier responses are still unread"));
     co_return;
   }
-  const WorkClass work_class =
-      !is_bulk && reply.RequestsPriority() ? WorkClass::kForeground : WorkClass::kBacklog;
   Result<Buffer> data = co_await ReadOnce(range, work_class);
   if (!data.ok()) data = co_await RepairAndRead(range, work_class, data.status());
   if (!data.ok()) co_return reply.SendStatus(data.status());

@@ -8,6 +8,7 @@
 #include "chunkserver/shard/batch_queue.h"
 #include "chunkserver/shard/lane_monitor.h"
 #include "chunkserver/shard/rate_limiter.h"
+#include "chunkserver/shard/read_scheduler.h"
 #include "chunkserver/shard/volume_table.h"
 #include "chunkserver/shard_control.h"
 #include "rpc/rpc.h"
@@ -89,6 +90,7 @@ struct ShardContext {
   BatchQueue acknowledgments{runtime};  // Of the followers that have new durable records.
   BatchQueue busy_polls{runtime, kMaxPollsPerIteration};
   BatchQueue idle_polls{runtime, kMaxPollsPerIteration};
+  ReadScheduler read_scheduler{runtime.executor};
 
   ByteBudget waiting_requests{2 * kMaxQueueBytes};  // Held by a primary, not yet admitted.
   ByteBudget append_backlog{kMaxQueueBytes};        // Received by a follower whose log is full.

@@ -122,7 +122,11 @@ Task<> EventLoop::Yield() {
 Task<> EventLoop::WaitForSlice(WorkClass work_class) {
   Promise<> promise;
   Task<> task = promise.GetTask();
-  slices_.PushBack(work_class, [promise = std::move(promise)] { promise.Set(); });
+  if (work_class == WorkClass::kForeground && !IsSaturated()) {
+    promise.Set();
+  } else {
+    slices_.PushBack(work_class, [promise = std::move(promise)] { promise.Set(); });
+  }
   return task;
 }
 

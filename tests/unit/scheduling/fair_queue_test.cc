@@ -113,6 +113,29 @@ TEST(SliceQueueTest, SlicesGetAThirdOfAThreadWithLongIterations) {
   EXPECT_EQ(slice_time, (20ms - kMaxForegroundLead) / 2);
 }
 
+TEST(SliceQueueTest, ForegroundSlicesRunFirstAndThenGetHalfOfTheTime) {
+  SliceQueue queue;
+  WorkClass last_class = WorkClass::kForeground;
+  const auto push = [&](WorkClass work_class) {
+    queue.PushBack(work_class, [&last_class, work_class] { last_class = work_class; });
+  };
+  const auto count_foreground_slices = [&](int slice_count) {
+    int foreground_count = 0;
+    for (; slice_count > 0; --slice_count) {
+      queue.PopSlice()();
+      push(last_class);
+      queue.ChargeSlice(kMaxForegroundLead / 20);
+      foreground_count += last_class == WorkClass::kForeground ? 1 : 0;
+    }
+    return foreground_count;
+  };
+  push(WorkClass::kCheckpoint);
+  push(WorkClass::kForeground);
+  EXPECT_FALSE(queue.PollSlice(/*has_foreground_work=*/true));
+  EXPECT_EQ(count_foreground_slices(20), 20);
+  EXPECT_NEAR(count_foreground_slices(1000), 500, 1);
+}
+
 TEST(SliceQueueTest, VolumesShareAClassWhateverTheirConnectionCounts) {
   SliceQueue queue;
   VolumeId last_volume;
