@@ -7,6 +7,10 @@ write_basic_package_version_file(cleat-config-version.cmake COMPATIBILITY SameMi
 install(FILES ${PROJECT_BINARY_DIR}/cleat-config-version.cmake DESTINATION ${config_directory})
 
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN *.service)
+# mount(8) runs the last two for a remount, by the type that the kernel shows.
+foreach(type cleat fuse.cleat fuseblk.cleat)
+  install(PROGRAMS deploy/mount.cleat TYPE SBIN RENAME mount.${type})
+endforeach()
 install(FILES deploy/systemd/cleat.conf DESTINATION lib/sysusers.d)
 install(FILES deploy/systemd/50-cleat.conf DESTINATION lib/sysctl.d)
 install(DIRECTORY docs/ deploy/examples examples DESTINATION share/doc/cleat)

@@ -167,8 +167,15 @@ template Option Command::AddOption(Text, std::vector<std::string>&, Text) const;
 
 Option Command::AddSizeOption(const std::string& name, uint64_t& target_bytes,
                               const std::string& description) const {
-  return AddParsedOption(name, MakeAssigner(target_bytes, ParseSize),
-                         AppendDefault(description, FormatSize(target_bytes)))
+  const auto parse = [name, &target_bytes](const std::string& text) -> Status {
+    CLEAT_ASSIGN_OR_RETURN(target_bytes, ParseSize(text));
+    if (text.find_first_of("KMGTP") == text.size() - 2 && target_bytes > 0) {
+      fmt::print(stderr, "{} {} means {} ({} bytes)\n", name, text, FormatSize(target_bytes),
+                 target_bytes);
+    }
+    return {};
+  };
+  return AddParsedOption(name, parse, AppendDefault(description, FormatSize(target_bytes)))
       .SetValueName("SIZE");
 }
 

@@ -1,4 +1,4 @@
-// `cleat mkfs`, `cleat mount` and `cleat fsck`.
+// `cleat mkfs`, `cleat mount`, `cleat promote` and `cleat fsck`.
 
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -12,6 +12,7 @@
 #include "client/client_thread.h"
 #include "fs/journal_reader.h"
 #include "fs/maintenance.h"
+#include "fuse/promotion.h"
 #include "fuse/session.h"
 #include "rpc/admin_methods.h"
 
@@ -101,6 +102,12 @@ Task<Status> WakeProcessAfter(DaemonProcess& process, Task<Status> task) {
   co_return status;
 }
 
+Task<Result<std::unique_ptr<Volume>>> AttachMonitor(VolumeMonitor& monitor,
+                                                    Task<Result<std::unique_ptr<Volume>>> open) {
+  CLEAT_CO_ASSIGN_OR_RETURN(auto volume, co_await open);
+  co_return monitor.Attach(std::move(volume));
+}
+
 Status RunMount(const GlobalOptions& global, const FileSystemOptions& options) {
   // Everything that can be checked precedes the open, which fences the present writer.
   CLEAT_ASSIGN_OR_RETURN(const ClientConfig config, LoadClientConfig(global.config));
@@ -113,27 +120,34 @@ Status RunMount(const GlobalOptions& global, const FileSystemOptions& options) {
   mount.allow_other |= geteuid() == 0;
   DaemonProcess process;
   StartLogThread();
-  CLEAT_ASSIGN_OR_RETURN(const auto session, cleatfs::FuseSession::Mount(mount));
-  const AccessMode mode = mount.read_only ? AccessMode::kReader : AccessMode::kWriter;
-  CLEAT_ASSIGN_OR_RETURN(auto volume,
-                         client->OpenVolume(options.volume_name, mode, kDefaultRequestTimeout));
-  volume = monitor.Attach(std::move(volume));
+  CLEAT_ASSIGN_OR_RETURN(const auto session, cleatfs::FuseSession::Create(mount));
+  const auto open_volume = [&](AccessMode mode) {
+    return AttachMonitor(monitor, client->GetClient().OpenVolume(options.volume_name, mode));
+  };
   spdlog::info("mounting volume {} on {}", options.volume_name, mount.directory.string());
 
   IoThread& thread = client->GetIoThread();
   const Promise<Status> stop;
   Task<Status> running = CallAndWait(thread, [&] {
     const auto report_ready = [&process] { process.ReportReady(); };
-    return WakeProcessAfter(process, session->ServeVolume(thread, *volume, report_ready, stop));
+    return WakeProcessAfter(process, session->ServeVolume(thread, open_volume, report_ready, stop));
   });
   std::ignore = process.WaitForTermination();
   const Status status = RunTaskAndWait(thread, [&] {
     if (!stop.IsSet()) stop.Set(Status());
     return std::move(running);
   });
-  thread.RunAndWait([&] { volume.reset(); });
   return (status.ok() ? session->CheckNotAborted() : status)
       .WithContext("volume " + options.volume_name);
+}
+
+Status RunPromote(const GlobalOptions& global, const FileSystemOptions& options) {
+  const std::filesystem::path& directory = options.mount.directory;
+  CLEAT_ASSIGN_OR_RETURN(const uint64_t writer_epoch, cleatfs::RequestPromotion(directory));
+  PrintReport(global, {{"writer_epoch", writer_epoch}},
+              {{fmt::format("The mount on {} is the writer, with epoch {}", directory.string(),
+                            writer_epoch)}});
+  return {};
 }
 
 void DefineFileSystemCommands(Command cleat) {
@@ -147,10 +161,17 @@ void DefineFileSystemCommands(Command cleat) {
   for (const Command& command : {mkfs, mount, fsck}) {
     command.AddOption("NAME", options.volume_name, "Volume name").Require();
   }
+  cleat
+      .AddSubcommand("promote", "Make a read-only mount the writer, and fence the previous one",
+                     options, RunPromote)
+      .AddOption("DIRECTORY", options.mount.directory, "The mount point")
+      .Require();
   mkfs.AddOption("--force", options.force,
                  "Erase a volume that has been opened for writing, and fence its writer");
   mount.AddOption("DIRECTORY", options.mount.directory, "An empty directory").Require();
   mount.AddOption("--read-only", options.mount.read_only, "Follow the writer, and do not fence it");
+  mount.AddSizeOption("--cache-size", options.mount.cache_bytes,
+                      "Memory for the writer's cache and read-ahead; 0 turns both off");
   VolumeMonitor::AddOption(mount, options.metrics_address);
   mount.AddOption("--allow-other", options.mount.allow_other,
                   "Admit other users, subject to file modes (always on for root)");

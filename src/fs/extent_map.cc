@@ -21,6 +21,15 @@ std::vector<Extent> ExtentMap::FindExtents(ByteRange file_range) const {
   return result;
 }
 
+std::optional<Extent> ExtentMap::FindNextExtent(uint64_t file_offset) const {
+  const auto extent = FindFirstExtent(file_offset);
+  if (extent == extents_.end()) return std::nullopt;
+  const auto& [begin, volume_range] = *extent;
+  const uint64_t skipped_bytes = std::max(begin, file_offset) - begin;
+  return Extent{begin + skipped_bytes,
+                ByteRange::FromBounds(volume_range.offset + skipped_bytes, volume_range.end())};
+}
+
 std::vector<ByteRange> ExtentMap::FindHoles(ByteRange file_range) const {
   std::vector<ByteRange> holes;
   uint64_t offset = file_range.offset;

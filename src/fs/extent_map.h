@@ -12,6 +12,8 @@ class ExtentMap {
  public:
   // Returns the mapped parts of `file_range`, in order.
   std::vector<Extent> FindExtents(ByteRange file_range = {0, kMaxFileBytes}) const;
+  // Returns the first of the mapped parts from `file_offset` on.
+  std::optional<Extent> FindNextExtent(uint64_t file_offset) const;
   // Returns the unmapped parts of `file_range`, in order.
   std::vector<ByteRange> FindHoles(ByteRange file_range) const;
   // Return the first mapped or unmapped offset at or after `file_offset`, or kMaxFileBytes.

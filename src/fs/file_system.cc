@@ -29,7 +29,9 @@ Task<ReadResult> FileSystem::Read(InodeNumber number, ByteRange range) {
   }
   std::optional<ReadPlan> plan = PlanRead(GetMetadata(), number, range);
   for (bool is_first_attempt = true; plan; is_first_attempt = false) {
-    const Result<Buffer> data = co_await ReadExtents(plan->file_range, plan->extents);
+    const Task<Result<Buffer>> read = ReadExtents(plan->file_range, plan->extents);
+    if (is_first_attempt) ReadAhead(number, plan->file_range);
+    const Result<Buffer> data = co_await read;
     // Space is reused only after the entry that frees it is committed, so this detects any reuse.
     if (const Errno error = co_await Refresh()) co_return {error};
     std::optional<ReadPlan> current = PlanRead(GetMetadata(), number, range);

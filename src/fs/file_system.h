@@ -53,6 +53,8 @@ class FileSystem {
  private:
   virtual const Superblock& GetSuperblock() const = 0;
   virtual Task<Result<Buffer>> ReadVolume(ByteRange range) = 0;
+  // Follows the start of each read of an existing inode.
+  virtual void ReadAhead(InodeNumber /*number*/, ByteRange /*file_range*/) {}
 
   // Returns the bytes of `file_range`, of which `extents` are the mapped parts.
   Task<Result<Buffer>> ReadExtents(ByteRange file_range, const std::vector<Extent>& extents);

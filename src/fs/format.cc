@@ -38,7 +38,6 @@ Result<Superblock> DecodeSuperblock(std::string_view bytes) {
 }
 
 void JournalPosition::Advance(uint64_t payload_bytes) {
-  if (sequence == 0) dump_bytes = payload_bytes;
   ++sequence;
   used_bytes += sizeof(EntryHeader) + payload_bytes;
 }

@@ -44,7 +44,7 @@ Buffer EncodeSuperblock(Superblock superblock);
 // Fails with kNotFound if `bytes` is not a superblock of any version.
 Result<Superblock> DecodeSuperblock(std::string_view bytes);
 
-// A region holds kRecords entries, of which the first is a metadata dump, and then kEnd or kSeal.
+// A region holds kRecords entries, of which the first are a metadata dump, and then kEnd or kSeal.
 enum class EntryKind : uint32_t {
   kRecords = 1,
   kEnd = 2,   // Nothing newer is committed.
@@ -73,7 +73,6 @@ struct JournalPosition {
   Superblock superblock;
   uint64_t sequence = 0;
   uint64_t used_bytes = 0;
-  uint64_t dump_bytes = 0;
 
   JournalVersion GetVersion() const { return {superblock.generation, sequence}; }
   uint64_t GetVolumeOffset() const { return superblock.GetRegionOffset() + used_bytes; }

@@ -4,15 +4,22 @@ namespace cleat::cleatfs {
 namespace {
 
 constexpr uint64_t kMaxPendingBytes = 1 * kMiB;
-// A metadata dump is due once the entries after the last one exceed both this and that dump's size.
+// A metadata dump is due once it would shorten the journal by both this and its own size.
 constexpr uint64_t kMinGenerationBytes = 4 * kMiB;
 // A write may take a quarter of a chunkserver's log, of which the smallest has 1 MiB.
 constexpr uint64_t kMaxWriteBytes = 128 * kKiB;
+// A commit waits for the encoding of one slice of a dump at most.
+constexpr uint64_t kDumpSliceBytes = 8 * kKiB;
+constexpr Duration kDumpSlicePause = 20us;
+constexpr uint64_t kDumpEntryBytes = 64 * kKiB;
 
 }  // namespace
 
-JournalWriter::JournalWriter(JournalState state, WriteQueue& queue)
-    : metadata_(std::move(state.metadata)), position_(state.position), queue_(queue) {}
+JournalWriter::JournalWriter(JournalState state, Clock& clock, WriteQueue& queue)
+    : metadata_(std::move(state.metadata)),
+      position_(state.position),
+      clock_(clock),
+      queue_(queue) {}
 
 bool JournalWriter::HasMetadataSpace(uint64_t record_bytes) const {
   return metadata_.GetDumpBytes() + record_bytes <= GetSuperblock().GetMaxDumpBytes();
@@ -25,6 +32,7 @@ void JournalWriter::ApplyWithoutJournaling(const Transaction& transaction) {
 ChangeNumber JournalWriter::Commit(const Transaction& transaction) {
   ApplyWithoutJournaling(transaction);
   pending_records_ += transaction.GetBytes();
+  if (dumper_) dumper_->RecordChanges(transaction.GetBytes());
   ++last_change_;
   if (!writer_.IsRunning()) writer_ = WritePendingRecords();
   return last_change_;
@@ -43,21 +51,35 @@ Task<> JournalWriter::WaitForCapacity() {
 
 Task<> JournalWriter::WritePendingRecords() {
   while (durable_change_ < last_change_ && queue_.GetFailure().ok()) {
+    if (!dumper_ && IsDumpDue()) dump_writer_ = WriteDump();
+    if (dump_writer_.IsRunning() && !CanAppendPendingRecords()) {
+      co_await dump_writer_;
+      continue;
+    }
+    const bool is_dump_ready = dumper_ && !dump_writer_.IsRunning();
+    if (is_dump_ready && !dump_position_.CanAppend(dumper_->GetOutputBytes())) {
+      dumper_.reset();  // The changes during the dump have filled its region.
+      continue;
+    }
     const ChangeNumber change = last_change_;
-    const bool needs_dump = NeedsDump();
     std::string records = std::exchange(pending_records_, {});
-    const Task<Status> write =
-        needs_dump ? StartGeneration(metadata_.MakeDump()) : AppendEntry(std::move(records));
+    const Task<Status> write = is_dump_ready ? StartGeneration() : AppendEntry(std::move(records));
     if ((co_await write).ok()) durable_change_ = change;
     progressed_.NotifyAll();
   }
+  progressed_.NotifyAll();
 }
 
-bool JournalWriter::NeedsDump() const {
-  return pending_records_.size() > kMaxJournalRequestBytes ||
-         !position_.CanAppend(pending_records_.size()) ||
-         position_.used_bytes - position_.dump_bytes >
-             std::max(kMinGenerationBytes, position_.dump_bytes);
+bool JournalWriter::CanAppendPendingRecords() const {
+  return pending_records_.size() <= kMaxJournalRequestBytes &&
+         position_.CanAppend(pending_records_.size());
+}
+
+bool JournalWriter::IsDumpDue() const {
+  const uint64_t dump_bytes = metadata_.GetDumpBytes();
+  return !CanAppendPendingRecords() ||
+         position_.GetRemainingBytes() < GetSuperblock().region_bytes / 8 ||
+         position_.used_bytes > dump_bytes + std::max(kMinGenerationBytes, dump_bytes);
 }
 
 Task<Status> JournalWriter::AppendEntry(std::string records) {
@@ -77,12 +99,31 @@ Task<Status> JournalWriter::WriteEntry(uint64_t volume_offset, Buffer bytes) {
   co_return Status();
 }
 
-Task<Status> JournalWriter::StartGeneration(Transaction dump) {
-  CLEAT_CO_RETURN_IF_ERROR(co_await queue_.WaitForJournalDependencies());
-  JournalPosition next{.superblock = position_.superblock};
-  ++next.superblock.generation;
-  const Buffer bytes = EncodeAppend(next, dump.GetBytes());
-  CLEAT_CO_RETURN_IF_ERROR(co_await WriteEntry(next.superblock.GetRegionOffset(), bytes));
+Task<> JournalWriter::WriteDump() {
+  MetadataDumper& dumper = dumper_.emplace(metadata_);
+  dump_position_ = {.superblock = position_.superblock};
+  ++dump_position_.superblock.generation;
+  while (true) {
+    dumper.AdvanceCursor(kDumpSliceBytes);
+    if (dumper.IsFinished() || !dump_position_.CanAppend(dumper.GetOutputBytes())) co_return;
+    if (dumper.GetOutputBytes() < kDumpEntryBytes) {
+      co_await Sleep(clock_, kDumpSlicePause);
+      continue;
+    }
+    const uint64_t offset = dump_position_.GetVolumeOffset();
+    Buffer entry = EncodeAppend(dump_position_, dumper.TakeOutput().GetBytes());
+    if (!(co_await WriteEntry(offset, std::move(entry))).ok()) co_return;
+  }
+}
+
+Task<Status> JournalWriter::StartGeneration() {
+  CLEAT_CHECK(dumper_ && dumper_->IsFinished());
+  JournalPosition next = dump_position_;
+  const Buffer entry = EncodeAppend(next, dumper_->TakeOutput().GetBytes());
+  dumper_.reset();
+  const Task<Status> dependencies = queue_.WaitForJournalDependencies();
+  CLEAT_CO_RETURN_IF_ERROR(co_await WriteEntry(dump_position_.GetVolumeOffset(), entry));
+  CLEAT_CO_RETURN_IF_ERROR(co_await dependencies);
   // The seal precedes the commit point, so no reader takes the old journal's end for current.
   const Buffer seal = Buffer::CopyFrom(EncodeEntry(position_, EntryKind::kSeal, {}));
   CLEAT_CO_RETURN_IF_ERROR(co_await queue_.WriteAndWait(position_.GetVolumeOffset(), seal));

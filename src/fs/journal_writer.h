@@ -1,6 +1,7 @@
 #pragma once
 
 #include "fs/journal_reader.h"
+#include "fs/metadata_dumper.h"
 #include "fs/write_queue.h"
 
 namespace cleat::cleatfs {
@@ -12,7 +13,7 @@ using ChangeNumber = uint64_t;
 // order. Not thread-safe.
 class JournalWriter {
  public:
-  JournalWriter(JournalState state, WriteQueue& queue);
+  JournalWriter(JournalState state, Clock& clock, WriteQueue& queue);
   JournalWriter(const JournalWriter&) = delete;
 
   const Metadata& GetMetadata() const { return metadata_; }
@@ -37,18 +38,26 @@ class JournalWriter {
 
  private:
   Task<> WritePendingRecords();
-  bool NeedsDump() const;
+  bool CanAppendPendingRecords() const;
+  bool IsDumpDue() const;
   Task<Status> AppendEntry(std::string records);
   Task<Status> WriteEntry(uint64_t volume_offset, Buffer bytes);
-  Task<Status> StartGeneration(Transaction dump);
+  // Writes all but the last entry of the next generation, beside appends to this one.
+  Task<> WriteDump();
+  // Writes that entry, which has the effect of the pending records, and commits the generation.
+  Task<Status> StartGeneration();
 
   Metadata metadata_;
   JournalPosition position_;
+  Clock& clock_;
   WriteQueue& queue_;
   std::string pending_records_;
   ChangeNumber last_change_ = 0;
   ChangeNumber durable_change_ = 0;
   Condition progressed_;
+  std::optional<MetadataDumper> dumper_;
+  JournalPosition dump_position_;
+  Task<> dump_writer_;
   Task<> writer_;
 };
 

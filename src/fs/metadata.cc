@@ -161,20 +161,6 @@ bool Metadata::UnmapTail(Inode& inode, std::string_view body) {
   return true;
 }
 
-Transaction Metadata::MakeDump() const {
-  Transaction dump;
-  dump.ReserveInodeNumbers(next_inode_number_);
-  for (const auto& [number, inode] : inodes_) {
-    dump.PutInode(number, inode.attributes, inode.symlink_target);
-    for (const Extent& extent : inode.extents.FindExtents()) dump.MapExtent(number, extent);
-  }
-  for (const auto& [number, inode] : inodes_) {
-    for (const auto& [name, child] : inode.entries) dump.AddEntry(number, name, child);
-  }
-  CLEAT_CHECK(dump.GetBytes().size() == dump_bytes_);
-  return dump;
-}
-
 Status Metadata::CheckTree() const {
   const Inode* root = FindInode(kRootInode);
   if (root == nullptr || !root->IsDirectory()) {

@@ -50,8 +50,6 @@ class Metadata {
 
   // Fails with kCorruptData at the first invalid record, having applied those before it.
   Status ApplyRecords(std::string_view records);
-  // Returns the records that turn an empty Metadata into this one.
-  Transaction MakeDump() const;
   // Checks what single records cannot violate: the root exists and reaches every directory.
   Status CheckTree() const;
 

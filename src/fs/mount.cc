@@ -2,8 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "base/parse.h"
-
 namespace cleat::cleatfs {
 namespace {
 
@@ -28,10 +26,10 @@ struct Mount::ReaderParts {
   ReaderReporter reporter;
 };
 
-Mount::Mount(VolumeOpener open_volume, Clock& clock, uint64_t /*cache_bytes*/)
+Mount::Mount(VolumeOpener open_volume, Clock& clock, uint64_t cache_bytes)
     : open_volume_(std::move(open_volume)),
       clock_(clock),
-      writer_options_{.serves_readers = true},
+      writer_options_{.cache_bytes = cache_bytes, .serves_readers = true},
       promotion_([this] { return RunPromotion(); }) {}
 
 Mount::~Mount() = default;
@@ -192,8 +190,7 @@ Task<Status> Mount::Close(Duration timeout) {
   trim_ = {};
   const Task<Status> sync = writer_->SyncAll();
   if (!co_await WaitWithTimeout(clock_, sync, get_remaining_time(timeout))) {
-    co_return Status(StatusCode::kTimeout, "unsynced writes were not durable after {}",
-                     FormatDuration(std::chrono::round<std::chrono::seconds>(timeout)));
+    co_return Status(StatusCode::kTimeout, "unsynced writes were not durable after the timeout");
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await sync);
   // The next writer would do both of these otherwise.

@@ -25,6 +25,7 @@ class Mount {
 
   // Null for a reader.
   Writer* GetWriter() const { return writer_.get(); }
+  WriterEpoch GetWriterEpoch() const { return writer_ ? writer_volume_->GetWriterEpoch() : 0; }
 
   // As those of FileSystem. The metadata is valid until the caller suspends.
   const Metadata& GetMetadata() const { return GetFileSystem().GetMetadata(); }
@@ -34,7 +35,7 @@ class Mount {
 
   // An open file outlives its names (F2). On a reader, one that `is_read_write` also sees every
   // write that has returned on the writer (F3), or the open fails with EROFS. Fails with ESTALE if
-  // the inode has been deleted.
+  // the inode has been deleted. Call it after ConfirmMetadata.
   Task<Errno> OpenFile(InodeNumber number, bool is_read_write);
   void CloseFile(InodeNumber number, bool is_read_write);
   // As the Writer's. Those of a reader take effect at its promotion.

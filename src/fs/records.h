@@ -89,13 +89,13 @@ class Transaction {
 
   std::string_view GetBytes() const { return bytes_; }
 
- private:
   void AddRecord(RecordType type, InodeNumber inode, std::string_view body = {},
                  std::string_view text = {}) {
     const RecordHeader header{type, static_cast<uint32_t>(body.size() + text.size()), inode};
     bytes_.append(ViewBytes(header)).append(body).append(text);
   }
 
+ private:
   std::string bytes_;
 };
 

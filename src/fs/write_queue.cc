@@ -35,7 +35,7 @@ void WriteQueue::StartWrite(uint64_t offset, Buffer data, Dependents dependents)
       requests_, [range](const Request& request) { return request.range.Overlaps(range); });
   const ByteRange changed =
       overlaps_request ? range : recent_writes_.FindChangedRange(offset, data);
-  recent_writes_.RecordWrite(range, data);
+  RecordChange(range, data);
   data = data.Slice(changed.offset - offset, changed.length);
   if (data.size() >= kMinDiscardedWriteBytes && IsAllZeros(data.view())) data = {};
   const bool is_serial = std::ranges::none_of(requests_, [&](const Request& other) {
@@ -45,8 +45,13 @@ void WriteQueue::StartWrite(uint64_t offset, Buffer data, Dependents dependents)
   tasks_.Add(RunRequest(request, std::move(data), {.is_serial = is_serial}));
 }
 
+void WriteQueue::RecordChange(ByteRange range, const Buffer& data) {
+  recent_writes_.RecordWrite(range, data);
+  cache_.RecordWrite(range, data);
+}
+
 void WriteQueue::StartDiscard(ByteRange range, Dependents dependents) {
-  recent_writes_.RecordWrite(range, {});
+  RecordChange(range, {});
   const auto discard = deferred_discards_.insert(deferred_discards_.end(), {range, dependents});
   discard->is_deferred = std::make_shared<bool>(true);
   ++deferred_discard_counts_[dependents.inode];
@@ -58,7 +63,7 @@ void WriteQueue::StartDiscard(ByteRange range, Dependents dependents) {
 
 Task<> WriteQueue::DiscardUnusedRange(ByteRange range) {
   if (!failure_.ok()) co_return;
-  recent_writes_.RecordWrite(range, {});
+  RecordChange(range, {});
   std::ignore = co_await SendRequest(range, {}, {});
 }
 

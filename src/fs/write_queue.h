@@ -7,6 +7,7 @@
 #include "base/synchronization.h"
 #include "base/task_group.h"
 #include "client/volume.h"
+#include "fs/data_cache.h"
 #include "fs/discard_scheduler.h"
 #include "fs/recent_writes.h"
 #include "fs/records.h"
@@ -26,7 +27,8 @@ class WriteQueue {
     bool journal = false;   // The next journal entry, which makes the range part of a file.
   };
 
-  WriteQueue(Volume& volume, Clock& clock) : volume_(volume), clock_(clock) {
+  WriteQueue(Volume& volume, Clock& clock, DataCache& cache)
+      : volume_(volume), clock_(clock), cache_(cache) {
     volume.DisableWriteCancellation();
   }
 
@@ -73,6 +75,7 @@ class WriteQueue {
 
   using RequestList = std::list<Request>;
 
+  void RecordChange(ByteRange range, const Buffer& data);
   Task<> RunDeferredDiscard(RequestList::iterator discard);
   Task<> RecordChunkIfFull(uint64_t chunk_index);
   Task<> RunUnusedRangeDiscard(ByteRange range);
@@ -84,6 +87,7 @@ class WriteQueue {
 
   Volume& volume_;
   Clock& clock_;
+  DataCache& cache_;
   Status failure_;
   RequestList requests_;  // Those that have been sent.
   RequestList deferred_discards_;

@@ -22,7 +22,8 @@ Result<std::unique_ptr<Writer>> Writer::OpenFromState(Volume& volume, Clock& clo
   CLEAT_ASSIGN_OR_RETURN(
       FreeSpace free_space,
       FreeSpace::Compute(state.metadata, superblock.GetDataOffset(), volume.GetSizeBytes()));
-  auto writer = std::make_unique<Writer>(volume, clock, std::move(state), std::move(free_space));
+  auto writer = std::make_unique<Writer>(volume, clock, std::move(state), std::move(free_space),
+                                         options.cache_bytes);
   if (options.serves_readers) {
     writer->readers_ =
         std::make_unique<ReaderMonitor>(volume, clock, writer->journal_, writer->inodes_);
@@ -39,11 +40,13 @@ Result<std::unique_ptr<Writer>> Writer::OpenFromState(Volume& volume, Clock& clo
   return writer;
 }
 
-Writer::Writer(Volume& volume, Clock& clock, JournalState state, FreeSpace free_space)
+Writer::Writer(Volume& volume, Clock& clock, JournalState state, FreeSpace free_space,
+               uint64_t cache_bytes)
     : FileSystem(volume),
       clock_(clock),
-      queue_(volume, clock),
-      journal_(std::move(state), queue_),
+      cache_(cache_bytes),
+      queue_(volume, clock, cache_),
+      journal_(std::move(state), clock, queue_),
       allocator_(volume, clock, queue_, journal_, std::move(free_space)),
       inodes_(clock, queue_, journal_, allocator_),
       holes_(clock, queue_, journal_, allocator_, inodes_),
@@ -54,13 +57,6 @@ Task<Errno> Writer::Refresh() { co_return queue_.GetFailure().ok() ? 0 : EIO; }
 Task<Errno> Writer::ConfirmMetadata() {
   if (const Errno error = co_await lease_.Confirm()) co_return error;
   co_return co_await Refresh();
-}
-
-Task<Result<Buffer>> Writer::ReadVolume(ByteRange range) {
-  CLEAT_CO_RETURN_IF_ERROR(co_await queue_.WaitForRange(range));
-  Result<Buffer> data = co_await GetVolume().Read(range, kNoTimeout);
-  if (data.status().code() == StatusCode::kFenced) queue_.RecordFailure(data.status());
-  co_return data;
 }
 
 // A new writer has fenced every chunk before it changes any, so one byte of any chunk will do.

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "fs/cache_lease.h"
+#include "fs/caching_reader.h"
 #include "fs/directory_editor.h"
 #include "fs/file_editor.h"
 #include "fs/lock_manager.h"
@@ -11,6 +11,7 @@
 namespace cleat::cleatfs {
 
 struct WriterOptions {
+  uint64_t cache_bytes = 0;
   bool serves_readers = false;                       // See ReaderMonitor.
   std::map<InodeNumber, uint64_t> reference_counts;  // Those of a promoted reader.
 };
@@ -30,7 +31,8 @@ class Writer final : public FileSystem {
                                                        JournalState& state,
                                                        const WriterOptions& options);
   // Use Open.
-  Writer(Volume& volume, Clock& clock, JournalState state, FreeSpace free_space);
+  Writer(Volume& volume, Clock& clock, JournalState state, FreeSpace free_space,
+         uint64_t cache_bytes);
 
   Task<Errno> Refresh() override;
   Task<Errno> ConfirmMetadata() override;
@@ -101,9 +103,13 @@ class Writer final : public FileSystem {
 
  private:
   const Superblock& GetSuperblock() const override { return journal_.GetSuperblock(); }
-  Task<Result<Buffer>> ReadVolume(ByteRange range) override;
+  Task<Result<Buffer>> ReadVolume(ByteRange range) override { return reads_.ReadVolume(range); }
+  void ReadAhead(InodeNumber number, ByteRange file_range) override {
+    reads_.ReadAhead(number, GetMetadata().GetInode(number), file_range);
+  }
 
   Clock& clock_;
+  DataCache cache_;
   WriteQueue queue_;
   JournalWriter journal_;
   SpaceAllocator allocator_;
@@ -112,6 +118,7 @@ class Writer final : public FileSystem {
   DirectoryEditor directories_{queue_, journal_, inodes_};
   FileEditor files_{GetVolume(), queue_, journal_, allocator_, inodes_, holes_};
   CacheLease lease_;
+  CachingReader reads_{GetVolume(), queue_, cache_, lease_};
   LockManager locks_{*this};
   std::unique_ptr<ReaderMonitor> readers_;
 };

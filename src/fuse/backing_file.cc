@@ -7,7 +7,6 @@
 #include <sys/stat.h>
 
 #include "fuse/kernel_notifier.h"
-#include "fuse/protocol_extensions.h"
 
 namespace cleat::cleatfs {
 namespace {
@@ -59,7 +58,7 @@ Result<UniqueFd> BackingFile::MountFile() {
   if (fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
     return Status::FromErrno(errno, "fsconfig");
   }
-  UniqueFd file(fsmount(context.get(), FSMOUNT_CLOEXEC, MOUNT_ATTR_RDONLY));
+  UniqueFd file(fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
   if (!file) return Status::FromErrno(errno, "fsmount");
   return file;
 }
@@ -81,13 +80,15 @@ Status BackingFile::RegisterFile(fuse_session* mount_session, const UniqueFd& fi
   return backing_id_ > 0 ? Status() : Status::FromErrno(errno, "FUSE_DEV_IOC_BACKING_OPEN");
 }
 
-Task<int> BackingFile::ReplyToOpen(fuse_req_t request, InodeNumber number, fuse_file_info file) {
+Task<int> BackingFile::ReplyToOpen(fuse_req_t request, InodeNumber number, fuse_file_info file,
+                                   OpenExtensions extensions) {
   // Only the thread ID links the two opens, and all callers outside the PID namespace share 0.
   while (!opening_handles_.try_emplace(fuse_req_ctx(request)->pid, file.fh).second) {
     co_await open_finished_.Wait();
   }
   inodes_[file.fh] = number;
-  co_return SendOpenReply(request, /*entry=*/nullptr, file, {.backing_id = backing_id_});
+  extensions.backing_id = backing_id_;
+  co_return SendOpenReply(request, /*entry=*/nullptr, file, extensions);
 }
 
 void BackingFile::ReplyToBackingOpen(fuse_req_t request) {
@@ -97,7 +98,7 @@ void BackingFile::ReplyToBackingOpen(fuse_req_t request) {
     return;
   }
   const fuse_file_info file = {.direct_io = 1, .keep_cache = 1, .fh = opening.mapped()};
-  fuse_reply_open(request, &file);
+  SendOpenReply(request, /*entry=*/nullptr, file, {.has_parallel_writes = true});
   open_finished_.NotifyAll();
 }
 

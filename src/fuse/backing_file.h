@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "base/synchronization.h"
 #include "fs/records.h"
+#include "fuse/protocol_extensions.h"
 #include "io/unique_fd.h"
 
 namespace cleat::cleatfs {
@@ -32,7 +33,8 @@ class BackingFile {
   fuse_session* GetSession() const { return session_; }
   // Replies to an open on the mount, and returns as fuse_reply_open does. The calling thread then
   // opens the backing file.
-  Task<int> ReplyToOpen(fuse_req_t request, InodeNumber number, fuse_file_info file);
+  Task<int> ReplyToOpen(fuse_req_t request, InodeNumber number, fuse_file_info file,
+                        OpenExtensions extensions);
   void ReplyToBackingOpen(fuse_req_t request);
   // Returns 0 if `handle` is not open.
   InodeNumber FindInode(uint64_t handle) const;

@@ -16,21 +16,30 @@ OpenExtensions ChooseOpenExtensions(const fuse_file_info& file) {
   return {.has_parallel_writes = file.direct_io != 0 && (file.flags & O_DIRECT) != 0};
 }
 
+bool IsReadWrite(int open_flags) { return (open_flags & O_ACCMODE) == O_RDWR; }
+
 }  // namespace
 
 FileHandler::FileHandler(RequestContext& context) : context_(context) {
-  if (context.writer == nullptr) return;
-  fence_monitor_ = std::make_unique<FenceMonitor>(context.notifier, context.clock, *context.writer);
+  if (context.writer != nullptr) StartFenceMonitor();
+}
+
+void FileHandler::StartFenceMonitor() {
+  fence_monitor_ =
+      std::make_unique<FenceMonitor>(context_.notifier, context_.clock, *context_.writer);
+  for (const auto& [handle, file] : open_files_) fence_monitor_->RecordOpen(file.number);
 }
 
 // Either `direct_io` or O_DIRECT bypasses the page cache. Only without the former does the kernel
 // always advance the offset of an io_uring call, and ask for the size before a reader's AIO.
 void FileHandler::PrepareOpenFile(InodeNumber number, fuse_file_info& file) {
   file.fh = next_handle_++;
-  file.direct_io = (file.flags & O_DIRECT) == 0 || backing_file_ != nullptr ||
+  const PassthroughMode mode = ChoosePassthroughMode(number, file.flags);
+  if (mode != PassthroughMode::kNone) passthrough_inodes_.insert(number);
+  file.direct_io = (file.flags & O_DIRECT) == 0 || mode != PassthroughMode::kNone ||
                    (context_.writer != nullptr && context_.checker.SupportsIoUring(file.flags));
-  open_files_[file.fh] = {.flags = file.flags, .uses_direct_io = file.direct_io != 0};
-  if (file.direct_io) context_.checker.RecordDirectIoOpen(file.fh, UsesPassthrough(file.flags));
+  open_files_[file.fh] = {number, file.flags, file.direct_io != 0, mode};
+  if (file.direct_io) context_.checker.RecordDirectIoOpen(file.fh, mode == PassthroughMode::kFull);
   if (context_.writer == nullptr) {
     context_.size_notifier.RecordOpen(number);
   } else {
@@ -39,7 +48,9 @@ void FileHandler::PrepareOpenFile(InodeNumber number, fuse_file_info& file) {
 }
 
 void FileHandler::ReleaseHandle(InodeNumber number, FileHandle handle) {
-  open_files_.erase(handle);
+  const OpenFile file = std::move(open_files_.extract(handle).mapped());
+  if (file.passthrough_mode != PassthroughMode::kNone) passthrough_inodes_.extract(number);
+  context_.mount.CloseFile(number, IsReadWrite(file.flags));
   context_.checker.RecordRelease(handle);
   if (backing_file_ != nullptr) backing_file_->RecordRelease(handle);
   context_.size_notifier.RecordRelease(number);
@@ -48,13 +59,26 @@ void FileHandler::ReleaseHandle(InodeNumber number, FileHandle handle) {
   context_.writer->GetLocks().ReleaseHandle(number, handle);
 }
 
-// The backing file is too large for an open without O_LARGEFILE.
-bool FileHandler::UsesPassthrough(int open_flags) const {
-  return backing_file_ != nullptr && (open_flags & kLargeFileFlag) != 0;
+// The backing file is too large for an open without O_LARGEFILE, and for appends.
+PassthroughMode FileHandler::ChoosePassthroughMode(InodeNumber number, int open_flags) const {
+  using enum PassthroughMode;
+  if (backing_file_ == nullptr || (open_flags & kLargeFileFlag) == 0) return kNone;
+  if (context_.writer != nullptr) return passthrough_inodes_.contains(number) ? kNominal : kNone;
+  const int access = open_flags & O_ACCMODE;
+  return access == O_RDONLY || (access == O_RDWR && (open_flags & O_APPEND) == 0) ? kFull
+                                                                                  : kNominal;
 }
 
 Task<Errno> FileHandler::Open(fuse_req_t request, InodeNumber number, fuse_file_info file) {
   if (const Errno error = co_await context_.RefreshInode(request, number)) co_return error;
+  // Not cancelled, because it may have taken the reference.
+  if (const Errno error = co_await context_.mount.OpenFile(number, IsReadWrite(file.flags))) {
+    co_return error;
+  }
+  if (context_.HasUnconfirmedSize(number)) {
+    context_.mount.CloseFile(number, IsReadWrite(file.flags));
+    co_return ESTALE;  // The kernel repeats the lookup.
+  }
   PrepareOpenFile(number, file);
   // The replies of this call may have been discarded, and a splice may follow.
   if (co_await context_.size_notifier.RaiseSize(number) == 0 && context_.writer == nullptr) {
@@ -67,15 +91,19 @@ Task<Errno> FileHandler::Open(fuse_req_t request, InodeNumber number, fuse_file_
 }
 
 Task<> FileHandler::ReplyToOpen(fuse_req_t request, InodeNumber number, fuse_file_info file) {
-  const Task<int> reply = UsesPassthrough(file.flags)
-                              ? backing_file_->ReplyToOpen(request, number, file)
-                              : MakeCompletedTask(SendOpenReply(request, /*entry=*/nullptr, file,
-                                                                ChooseOpenExtensions(file)));
+  const PassthroughMode mode = open_files_.at(file.fh).passthrough_mode;
+  if (mode == PassthroughMode::kFull) file.direct_io = 0;  // It would override passthrough.
+  const OpenExtensions extensions = ChooseOpenExtensions(file);
+  const Task<int> reply =
+      mode != PassthroughMode::kNone
+          ? backing_file_->ReplyToOpen(request, number, file, extensions)
+          : MakeCompletedTask(SendOpenReply(request, /*entry=*/nullptr, file, extensions));
   if (co_await reply != 0) ReleaseHandle(number, file.fh);
 }
 
 int FileHandler::ReplyToCreate(fuse_req_t request, const fuse_entry_param& entry,
                                fuse_file_info file) {
+  context_.mount.AddReference(entry.ino);  // As OpenFile does for the writer.
   PrepareOpenFile(entry.ino, file);
   const int result = SendOpenReply(request, &entry, file, ChooseOpenExtensions(file));
   if (result != 0) ReleaseHandle(entry.ino, file.fh);
@@ -103,7 +131,7 @@ Task<ReadResult> FileHandler::ReadData(fuse_req_t request, Transfer read) {
   const Task<Errno> check = context_.checker.CheckTransfer(read);
   if (read.UsesPageCache()) co_return {co_await check};
   const auto start_read = [&] {
-    return context_.CancelIfKilled(request, context_.file_system.Read(read.number, read.range));
+    return context_.CancelIfKilled(request, context_.mount.Read(read.number, read.range));
   };
   ReadResult result = co_await start_read();
   if (const Errno error = co_await check) co_return {error};
@@ -127,8 +155,9 @@ Task<ReadResult> FileHandler::ReadData(fuse_req_t request, Transfer read) {
 
 // io_uring polls a file before each read, and then ends the read at the cached size.
 Task<Errno> FileHandler::Poll(fuse_req_t request, InodeNumber number, fuse_file_info file) {
-  if (context_.writer == nullptr && backing_file_ == nullptr &&
-      open_files_.at(file.fh).uses_direct_io) {
+  const OpenFile& open_file = open_files_.at(file.fh);
+  if (context_.writer == nullptr && open_file.passthrough_mode != PassthroughMode::kFull &&
+      open_file.uses_direct_io) {
     if (const Errno error = co_await context_.Refresh(request)) co_return error;
     if (const Errno error = co_await context_.size_notifier.RaiseSize(number)) co_return error;
   }

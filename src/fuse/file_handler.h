@@ -6,9 +6,17 @@
 
 namespace cleat::cleatfs {
 
+enum class PassthroughMode : uint8_t {
+  kNone,
+  kNominal,  // The open names the backing file, as all of an inode's must if one does.
+  kFull,     // Reads and writes go to the backing file.
+};
+
 struct OpenFile {
+  InodeNumber number = 0;
   int flags = 0;  // As of open(2).
   bool uses_direct_io = false;
+  PassthroughMode passthrough_mode = PassthroughMode::kNone;
   // The number of each process's last write since its last sync, by lock owner. A write without
   // an owner counts for every process.
   std::map<uint64_t, uint64_t> unsynced_writes;
@@ -23,6 +31,8 @@ class FileHandler {
   // For a reader. Call before the first request.
   void SetBackingFile(BackingFile* backing_file) { backing_file_ = backing_file; }
   BackingFile& GetBackingFile() const { return *backing_file_; }
+  // Call as soon as the context has a writer.
+  void StartFenceMonitor();
   OpenFile& GetOpenFile(FileHandle handle) { return open_files_.at(handle); }
 
   Task<Errno> Open(fuse_req_t request, InodeNumber number, fuse_file_info file);
@@ -36,7 +46,7 @@ class FileHandler {
 
  private:
   void PrepareOpenFile(InodeNumber number, fuse_file_info& file);
-  bool UsesPassthrough(int open_flags) const;
+  PassthroughMode ChoosePassthroughMode(InodeNumber number, int open_flags) const;
   Task<> ReplyToOpen(fuse_req_t request, InodeNumber number, fuse_file_info file);
   void ReleaseHandle(InodeNumber number, FileHandle handle);
   Task<ReadResult> ReadData(fuse_req_t request, Transfer read);
@@ -45,6 +55,7 @@ class FileHandler {
   BackingFile* backing_file_ = nullptr;
   std::unique_ptr<FenceMonitor> fence_monitor_;  // Null for a reader.
   std::unordered_map<FileHandle, OpenFile> open_files_;
+  std::multiset<InodeNumber> passthrough_inodes_;  // Of the open files with either mode.
   FileHandle next_handle_ = 1;
   TaskGroup open_replies_;
 };

@@ -82,8 +82,7 @@ Task<Errno> InodeHandler::GetAttributes(fuse_req_t request, InodeNumber number, 
 Errno InodeHandler::ReplyWithAttributes(fuse_req_t request, InodeNumber number) {
   if (context_.GetMetadata().FindInode(number) == nullptr) return ESTALE;
   const struct stat attributes = MakeStat(context_.GetMetadata(), number);
-  if (context_.writer == nullptr)
-    context_.size_notifier.RecordAttributeReply(number, GetThreadId(request));
+  context_.RecordAttributeReply(number, GetThreadId(request));
   const Duration timeout = GetCacheTimeout();
   fuse_reply_attr(request, &attributes, ConvertToFuseTimeout(timeout));
   RevokeIfLate(number, timeout);
@@ -98,7 +97,7 @@ Task<Errno> InodeHandler::ReadLink(fuse_req_t request, InodeNumber number) {
 
 Task<Errno> InodeHandler::GetUsage(fuse_req_t request) {
   if (const Errno error = co_await context_.Refresh(request)) co_return error;
-  const struct statvfs reply = MakeStatvfs(co_await context_.file_system.GetUsage());
+  const struct statvfs reply = MakeStatvfs(co_await context_.mount.GetUsage());
   fuse_reply_statfs(request, &reply);
   co_return kReplied;
 }

@@ -122,6 +122,10 @@ void AddReadOperations(fuse_lowlevel_ops& operations) {
   operations.releasedir = [](fuse_req_t request, fuse_ino_t, fuse_file_info* file) {
     Dispatch<&DirectoryHandler::ReleaseDirectory, kRead>(request, file->fh);
   };
+  operations.ioctl = [](fuse_req_t request, fuse_ino_t inode, unsigned command, void*,
+                        fuse_file_info*, unsigned, const void*, size_t, size_t) {
+    Dispatch<&PromotionHandler::HandleIoctl, kRead>(request, inode, command);
+  };
   operations.statfs = [](fuse_req_t request, fuse_ino_t) {
     Dispatch<&InodeHandler::GetUsage, kRead>(request);
   };
@@ -247,6 +251,14 @@ fuse_lowlevel_ops MakeBackingFileOperations() {
     const InodeNumber number =
         GetDispatcher(request).GetHandler<FileHandler>().GetBackingFile().FindInode(file->fh);
     Dispatch<&FileHandler::Read, Access::kRead>(request, number, MakeRange(offset, size), *file);
+  };
+  operations.write = [](fuse_req_t request, fuse_ino_t, const char* data, size_t size, off_t offset,
+                        fuse_file_info* file) {
+    const InodeNumber number =
+        GetDispatcher(request).GetHandler<FileHandler>().GetBackingFile().FindInode(file->fh);
+    file->flags |= O_DSYNC;  // The request does not show whether fcntl(2) has set O_DIRECT.
+    Dispatch<&WriteHandler::Write, Access::kWrite>(request, number, offset,
+                                                   Buffer::CopyFrom({data, size}), *file);
   };
   return operations;
 }

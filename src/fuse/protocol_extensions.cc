@@ -81,7 +81,7 @@ int SendOpenReply(fuse_req_t request, const fuse_entry_param* entry, const fuse_
   };
   return SendEditedReply<OpenReply>(send, [extensions](OpenReply& reply) {
     if (extensions.has_parallel_writes) reply.flags |= kParallelWritesOpenFlag;
-    if (extensions.backing_id != 0) reply.flags = kPassthroughOpenFlag;
+    if (extensions.backing_id != 0) reply.flags |= kPassthroughOpenFlag;
     reply.backing_id = extensions.backing_id;
   });
 }

@@ -7,14 +7,13 @@ Task<> ReplyWithResult(fuse_req_t request, Task<Errno> result) {
 }
 
 RequestContext::RequestContext(fuse_session* session, IoThread& thread,
-                               const std::filesystem::path& directory, FileSystem& file_system,
-                               Writer* writer)
+                               const std::filesystem::path& directory, Mount& mount)
     : executor(thread.GetRuntime().executor),
       clock(thread.GetRuntime().clock),
-      file_system(file_system),
-      writer(writer),
+      mount(mount),
+      writer(mount.GetWriter()),
       notifier(session, executor),
-      size_notifier(notifier, thread, file_system, directory) {}
+      size_notifier(notifier, thread, mount, directory) {}
 
 Task<Errno> RequestContext::RefreshInode(fuse_req_t request, InodeNumber number) {
   if (const Errno error = co_await Refresh(request)) co_return error;
@@ -31,8 +30,10 @@ Task<Errno> RequestContext::FinishChange(InodeNumber number, Task<Errno> change)
 }
 
 void RequestContext::RecordLookup(const EntryName& entry, InodeNumber number, pid_t thread_id) {
+  mount.AddReference(number);
   if (writer != nullptr) {
-    writer->AddReference(number);
+    known_directories_.erase(number);
+    unconfirmed_inodes_.erase(number);
     return;
   }
   size_notifier.RecordLookup(entry.directory, entry.name, number, thread_id);
@@ -48,7 +49,25 @@ void RequestContext::RecordForget(InodeNumber number, uint64_t count) {
     if (known->second.lookup_count == 0) known_directories_.erase(known);
   }
   size_notifier.RecordForget(number, count);
-  if (writer != nullptr) writer->DropReferences(number, count);
+  mount.DropReferences(number, count);
+}
+
+void RequestContext::RecordAttributeReply(InodeNumber number, pid_t thread_id) {
+  if (writer == nullptr) size_notifier.RecordAttributeReply(number, thread_id);
+  unconfirmed_inodes_.erase(number);
+}
+
+Task<Errno> RequestContext::StartWriting(Callback<> on_promoted) {
+  co_return co_await size_notifier.FinishUpdates([&](std::set<InodeNumber> closed_inodes) {
+    writer = mount.GetWriter();
+    unconfirmed_inodes_ = std::move(closed_inodes);
+    // The kernel itself makes all later moves.
+    std::erase_if(known_directories_, [this](const auto& entry) {
+      const Inode* inode = GetMetadata().FindInode(entry.first);
+      return inode == nullptr || inode->parent == entry.second.parent;
+    });
+    on_promoted();
+  });
 }
 
 }  // namespace cleat::cleatfs

@@ -4,7 +4,7 @@
 
 #include <unordered_map>
 
-#include "fs/writer.h"
+#include "fs/mount.h"
 #include "fuse/calling_thread.h"
 #include "fuse/size_notifier.h"
 #include "fuse/transfer_checker.h"
@@ -27,11 +27,10 @@ Task<> ReplyWithResult(fuse_req_t request, Task<Errno> result);
 // What the handlers of one mount share. Loop thread only.
 class RequestContext {
  public:
-  // `writer` is `file_system`, or null for a read-only mount.
   RequestContext(fuse_session* session, IoThread& thread, const std::filesystem::path& directory,
-                 FileSystem& file_system, Writer* writer);
+                 Mount& mount);
 
-  const Metadata& GetMetadata() const { return file_system.GetMetadata(); }
+  const Metadata& GetMetadata() const { return mount.GetMetadata(); }
 
   // Returns the result of `task`, or cancels it and returns EINTR if the caller has been killed.
   // Other signals end no wait, as on a local file system. Not for the wait after a change of a size
@@ -48,7 +47,7 @@ class RequestContext {
 
   // Must precede every answer from the metadata in memory.
   Task<Errno> Refresh(fuse_req_t request) {
-    return CancelIfKilled(request, file_system.ConfirmMetadata());
+    return CancelIfKilled(request, mount.ConfirmMetadata());
   }
   // As Refresh, and fails with ESTALE if the inode has been deleted, or is a directory that has
   // moved since its last lookup.
@@ -61,10 +60,17 @@ class RequestContext {
   void RecordLookup(const EntryName& entry, InodeNumber number, pid_t thread_id);
   void RecordForget(InodeNumber number, uint64_t count);
 
+  // Follows Mount::Promote. The kernel appends at its own size of a file, so this sets `writer`
+  // only once those of the open files are exact. It then calls `on_promoted`.
+  Task<Errno> StartWriting(Callback<> on_promoted);
+  // The kernel's size of another file is exact once it has asked for the attributes again.
+  bool HasUnconfirmedSize(InodeNumber number) const { return unconfirmed_inodes_.contains(number); }
+  void RecordAttributeReply(InodeNumber number, pid_t thread_id);
+
   Executor& executor;
   Clock& clock;
-  FileSystem& file_system;
-  Writer* const writer;
+  Mount& mount;
+  Writer* writer;  // Null for a reader, until the kernel is ready for its promotion.
   KernelNotifier notifier;
   TransferChecker checker{notifier, clock};
   SizeNotifier size_notifier;  // For a reader.
@@ -80,6 +86,7 @@ class RequestContext {
   };
 
   std::unordered_map<InodeNumber, KnownDirectory> known_directories_;
+  std::set<InodeNumber> unconfirmed_inodes_;
 };
 
 }  // namespace cleat::cleatfs

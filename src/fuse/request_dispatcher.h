@@ -5,7 +5,7 @@
 #include "fuse/directory_handler.h"
 #include "fuse/inode_handler.h"
 #include "fuse/lock_handler.h"
-#include "fuse/write_handler.h"
+#include "fuse/promotion_handler.h"
 
 namespace cleat::cleatfs {
 
@@ -25,7 +25,8 @@ class RequestDispatcher {
   RequestContext& GetContext() { return context_; }
   template <typename Handler>
   Handler& GetHandler() {
-    return std::get<Handler&>(std::tie(files_, writes_, inodes_, directories_, locks_));
+    return std::get<Handler&>(
+        std::tie(files_, writes_, inodes_, directories_, locks_, promotions_));
   }
 
   // Runs `method`. Its parameters copy what libfuse lends only for the callback.
@@ -47,6 +48,7 @@ class RequestDispatcher {
   InodeHandler inodes_{context_, files_};
   DirectoryHandler directories_{context_};
   LockHandler locks_{context_};
+  PromotionHandler promotions_{context_, files_, writes_};
   size_t active_count_ = 0;
   Condition request_finished_;
   TaskGroup requests_;

@@ -9,8 +9,6 @@
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
-#include "base/parse.h"
-#include "fs/reader.h"
 #include "fuse/operations.h"
 #include "fuse/protocol_extensions.h"
 #include "fuse/request_dispatcher.h"
@@ -73,8 +71,8 @@ bool CloseConnection(fuse_session* session) {
 fuse_session* CreateSession(const MountOptions& options, const std::string& device_path,
                             RequestDispatcher** dispatcher) {
   char* flags = nullptr;
-  fuse_opt_add_opt(&flags, "subtype=cleat,default_permissions,noatime");
-  fuse_opt_add_opt(&flags, options.read_only ? "ro" : "rw");
+  // A reader refuses changes itself. With "ro", the kernel would also refuse to open for writing.
+  fuse_opt_add_opt(&flags, "subtype=cleat,default_permissions,noatime,rw");
   if (options.allow_other) fuse_opt_add_opt(&flags, "allow_other");
   if (!device_path.empty()) fuse_opt_add_opt(&flags, "blkdev");
   const std::string& source = device_path.empty() ? options.source_name : device_path;
@@ -105,7 +103,7 @@ FuseSession::~FuseSession() {
   fuse_session_destroy(session_);
 }
 
-Result<std::unique_ptr<FuseSession>> FuseSession::Mount(MountOptions options) {
+Result<std::unique_ptr<FuseSession>> FuseSession::Create(MountOptions options) {
   CLEAT_RETURN_IF_ERROR(CheckMountPoint(options.directory));
   // libfuse unmounts by this path, whatever a link in it refers to by then.
   std::error_code error;
@@ -152,44 +150,27 @@ Status FuseSession::MountOnDevice(const std::string& device_path) {
   return {};
 }
 
-Task<Status> FuseSession::ServeVolume(IoThread& thread, Volume& volume, Callback<> report_ready,
-                                      Promise<Status> stop) {
-  if (options_.read_only) {
-    CLEAT_CO_ASSIGN_OR_RETURN(const auto reader, co_await Reader::Open(volume));
-    co_return co_await ServeFileSystem(thread, *reader, nullptr, std::move(report_ready), stop);
-  }
+Task<Status> FuseSession::ServeVolume(IoThread& thread, Mount::VolumeOpener open_volume,
+                                      Callback<> report_ready, Promise<Status> stop) {
   Clock& clock = thread.GetRuntime().clock;
-  CLEAT_CO_ASSIGN_OR_RETURN(const auto writer, co_await Writer::Open(volume, clock));
-  const Task<> space_check = writer->FindFullChunks();
-  co_await WaitWithTimeout(clock, space_check, kOptionalWorkTimeout);
-  Task<> trim = writer->TrimFreeSpace();
-  const Status status =
-      co_await ServeFileSystem(thread, *writer, writer.get(), std::move(report_ready), stop);
-  writer->StopTrimPacing();
+  const AccessMode mode = options_.read_only ? AccessMode::kReader : AccessMode::kWriter;
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto mount, co_await Mount::Open(std::move(open_volume), clock,
+                                                                   mode, options_.cache_bytes));
+  const Status status = co_await ServeFileSystem(thread, *mount, std::move(report_ready), stop);
+  has_been_writer_ = mount->GetWriter() != nullptr;
   // After an unmount, a successor may start at once, and its fence is no failure.
-  if (!is_unmounted_) {
-    const Task<Status> check = writer->CheckNotFenced();
+  if (has_been_writer_ && !is_unmounted_) {
+    const Task<Status> check = mount->GetWriter()->CheckNotFenced();
     co_await WaitWithTimeout(clock, check,
                              std::min(kOptionalWorkTimeout, GetRemainingUnmountTime(clock)));
   }
-  co_await WaitWithTimeout(clock, trim,
-                           std::min(kOptionalWorkTimeout, GetRemainingUnmountTime(clock)));
-  trim = {};
-  const Task<Status> sync = writer->SyncAll();
-  if (!co_await WaitWithTimeout(clock, sync, GetRemainingUnmountTime(clock))) {
-    co_return Status(StatusCode::kTimeout, "unsynced writes were not durable after {}",
-                     FormatDuration(kUnmountTimeout));
-  }
-  CLEAT_CO_RETURN_IF_ERROR(co_await sync);
-  // Only returns space, as the next mount would otherwise.
-  const Task<Status> close = writer->Close();
-  co_await WaitWithTimeout(clock, close, GetRemainingUnmountTime(clock));
+  CLEAT_CO_RETURN_IF_ERROR(co_await mount->Close(GetRemainingUnmountTime(clock)));
   co_return status;
 }
 
-Task<Status> FuseSession::ServeFileSystem(IoThread& thread, FileSystem& file_system, Writer* writer,
-                                          Callback<> report_ready, Promise<Status> stop) {
-  RequestContext context(session_, thread, options_.directory, file_system, writer);
+Task<Status> FuseSession::ServeFileSystem(IoThread& thread, Mount& mount, Callback<> report_ready,
+                                          Promise<Status> stop) {
+  RequestContext context(session_, thread, options_.directory, mount);
   if (options_.assume_no_io_uring) context.checker.TrustUnknownCallers();
   RequestDispatcher dispatcher(session_, context);
   dispatcher_ = &dispatcher;
@@ -272,6 +253,7 @@ Task<> FuseSession::ProbeKernel(IoThread& thread, Callback<> report_ready) {
           status.ok() ? "that needs Linux 6.18" : status.message());
     }
   }
+  co_await writes.RequestWriteBehind();
   report_ready();
 }
 

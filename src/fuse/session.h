@@ -4,7 +4,7 @@
 #include <memory>
 #include <string>
 
-#include "fs/writer.h"
+#include "fs/mount.h"
 #include "io/io_thread.h"
 #include "io/unique_fd.h"
 
@@ -19,6 +19,7 @@ struct MountOptions {
   std::filesystem::path directory;
   std::string source_name;  // Shown by df(1), or by losetup(8) if the mount has a device.
   bool read_only = false;
+  uint64_t cache_bytes = kDefaultCacheBytes;
   bool allow_other = false;  // Whether other users may use the mount, subject to file modes.
   // Writes behind even if the kernel does not pass on sync(2) and syncfs(2), which then sync
   // nothing. Where the mount would write through, appends get 20 times the rate
@@ -35,17 +36,17 @@ struct MountOptions {
 // event loop, because both may run fusermount3(1).
 class FuseSession {
  public:
-  static Result<std::unique_ptr<FuseSession>> Mount(MountOptions options);
-  // Use Mount.
+  static Result<std::unique_ptr<FuseSession>> Create(MountOptions options);
+  // Use Create.
   explicit FuseSession(MountOptions options);
   FuseSession(const FuseSession&) = delete;
   // Unmounts, if the directory still has this mount. Files that are still open fail with ENOTCONN.
   ~FuseSession();
 
-  // Loop thread only. Serves the file system in `volume` until `stop` is set or the directory is
+  // Loop thread only. Serves the file system in a volume until `stop` is set or the directory is
   // unmounted, and then syncs. Call once, and do not cancel it.
-  Task<Status> ServeVolume(IoThread& thread, Volume& volume, Callback<> report_ready,
-                           Promise<Status> stop);
+  Task<Status> ServeVolume(IoThread& thread, Mount::VolumeOpener open_volume,
+                           Callback<> report_ready, Promise<Status> stop);
   // Call after ServeVolume, outside the event loop. Fails if a writer's connection has ended
   // without an unmount.
   Status CheckNotAborted() const;
@@ -54,8 +55,8 @@ class FuseSession {
   Status MountOnPlaceholderDevice();
   // `device_path` is empty for a mount without a block device.
   Status MountOnDevice(const std::string& device_path);
-  Task<Status> ServeFileSystem(IoThread& thread, FileSystem& file_system, Writer* writer,
-                               Callback<> report_ready, Promise<Status> stop);
+  Task<Status> ServeFileSystem(IoThread& thread, Mount& mount, Callback<> report_ready,
+                               Promise<Status> stop);
   Duration GetRemainingUnmountTime(Clock& clock) const;
   // Sets `stop` when the connection ends.
   Task<> ReceiveRequests(IoThread& thread, fuse_session* session, Promise<Status> stop);
@@ -70,7 +71,8 @@ class FuseSession {
   fuse_session* session_ = nullptr;
   UniqueFd mount_namespace_;
   dev_t device_number_ = 0;
-  Instant unmount_deadline_;                   // Of all waits after a stop.
+  Instant unmount_deadline_;  // Of all waits after a stop.
+  bool has_been_writer_ = false;
   bool is_unmounted_ = false;                  // By another program.
   std::unique_ptr<BackingFile> backing_file_;  // Null without passthrough, as for a writer.
 };

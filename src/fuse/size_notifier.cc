@@ -40,7 +40,7 @@ void SizeNotifier::RecordLookup(InodeNumber directory, const std::string& name, 
   ++known_inodes_.try_emplace(number, KnownInode{.access_state = GetAccessState(number)})
         .first->second.lookup_count;
   RecordAttributeReply(number, thread_id);
-  if (!file_system_.GetMetadata().FindInode(number)->IsDirectory()) return;
+  if (!mount_.GetMetadata().FindInode(number)->IsDirectory()) return;
   directory_lookups_[thread_id] = number;
   DropExitedThreads(directory_lookups_);
   known_inodes_[number].names[directory] = name;
@@ -65,7 +65,7 @@ void SizeNotifier::RecordRelease(InodeNumber number) {
 }
 
 void SizeNotifier::RecordAttributeReply(InodeNumber number, pid_t thread_id) {
-  const uint64_t size_bytes = file_system_.GetMetadata().FindInode(number)->attributes.size_bytes;
+  const uint64_t size_bytes = mount_.GetMetadata().FindInode(number)->attributes.size_bytes;
   const AccessState access_state = GetAccessState(number);
   if (number == kRootInode)
     known_inodes_.try_emplace(number, KnownInode{.lookup_count = 1, .access_state = access_state});
@@ -174,7 +174,7 @@ Task<bool> SizeNotifier::RunReload(InodeNumber number, const std::filesystem::pa
   // A lookup of an earlier name that is still in progress would move the directory back. The
   // child's own waits for it, and test(1) evaluates every operand.
   std::vector<std::string> words = {kReloadProgram};
-  const Metadata& metadata = file_system_.GetMetadata();
+  const Metadata& metadata = mount_.GetMetadata();
   for (const auto& [parent, name] : known_inodes_[number].names) {
     if (metadata.FindInode(parent) == nullptr || parent == metadata.FindInode(number)->parent)
       continue;
@@ -229,7 +229,7 @@ Task<Errno> SizeNotifier::ReloadThroughCaller(InodeNumber number, pid_t thread_i
     notifier_.InvalidateAttributes(number);
     known.last_replies.clear();
   }
-  const InodeNumber parent = file_system_.GetMetadata().FindInode(number)->parent;
+  const InodeNumber parent = mount_.GetMetadata().FindInode(number)->parent;
   const auto is_earlier_name = [parent](const auto& entry) { return entry.first != parent; };
   // Only a lookup moves a directory, so the previous reply must then be to one.
   const bool has_moved = std::ranges::any_of(known.names, is_earlier_name);
@@ -251,7 +251,7 @@ Task<Errno> SizeNotifier::ReloadThroughCaller(InodeNumber number, pid_t thread_i
 bool SizeNotifier::HasPendingMove(InodeNumber number) {
   if (!HasStaleAccessState(number)) return false;
   const KnownInode& known = known_inodes_[number];
-  const InodeNumber parent = file_system_.GetMetadata().FindInode(number)->parent;
+  const InodeNumber parent = mount_.GetMetadata().FindInode(number)->parent;
   return known.names.size() > known.names.count(parent) &&
          std::ranges::any_of(known.last_replies, [&](const auto& entry) {
            return entry.second.access_state != GetAccessState(number) &&
@@ -279,14 +279,14 @@ bool SizeNotifier::HasStaleAccessState(InodeNumber number) const {
 }
 
 SizeNotifier::AccessState SizeNotifier::GetAccessState(InodeNumber number) const {
-  const Inode& inode = *file_system_.GetMetadata().FindInode(number);
+  const Inode& inode = *mount_.GetMetadata().FindInode(number);
   if (S_ISLNK(inode.attributes.mode)) return {};  // The child would follow it.
   return {inode.attributes.mode, inode.attributes.uid, inode.attributes.gid, inode.parent};
 }
 
 // The kernel would move a directory to any other name by which it is looked up.
 std::filesystem::path SizeNotifier::BuildReloadPath(InodeNumber number) const {
-  const Metadata& metadata = file_system_.GetMetadata();
+  const Metadata& metadata = mount_.GetMetadata();
   if (!metadata.FindInode(number)->IsDirectory())
     return directory_ / std::string(kReloadNameBytes, '_');
   std::filesystem::path path = ".";
@@ -299,7 +299,7 @@ std::filesystem::path SizeNotifier::BuildReloadPath(InodeNumber number) const {
 }
 
 std::optional<SizeNotifier::SizeVersion> SizeNotifier::FindSize(InodeNumber number) const {
-  const Inode* inode = file_system_.GetMetadata().FindInode(number);
+  const Inode* inode = mount_.GetMetadata().FindInode(number);
   if (inode == nullptr) return std::nullopt;
   return SizeVersion{inode->attributes.size_bytes, inode->attributes.truncation_count};
 }
@@ -310,6 +310,28 @@ SizeNotifier::KnownInode* SizeNotifier::FindOpenInode(InodeNumber number) {
 }
 
 Task<> SizeNotifier::WaitForUpdates() { co_await update_limit_.Acquire(); }
+
+Task<Errno> SizeNotifier::FinishUpdates(Callback<void(std::set<InodeNumber>)> on_finished) {
+  const auto needs_update = [this](const auto& entry) {
+    return NeedsReload(entry.first) || NeedsRaise(entry.first);
+  };
+  while (true) {
+    for (const auto& [number, count] : std::map(handle_counts_)) {
+      if (const Errno error = co_await ReloadIfStale(number, /*thread_id=*/0)) co_return error;
+      if (co_await RaiseSize(number) == EIO) co_return EIO;
+    }
+    const Semaphore::Permit permit = co_await update_limit_.Acquire();
+    if (std::ranges::none_of(handle_counts_, needs_update)) break;
+  }
+  std::set<InodeNumber> closed_inodes;
+  for (const auto& [number, known] : std::exchange(known_inodes_, {})) {
+    if (!handle_counts_.contains(number)) closed_inodes.insert(number);
+  }
+  handle_counts_.clear();
+  barriers_.clear();
+  on_finished(std::move(closed_inodes));
+  co_return 0;
+}
 
 bool SizeNotifier::NeedsRaise(InodeNumber number) {
   const KnownInode* known = FindOpenInode(number);
@@ -341,7 +363,7 @@ Task<> SizeNotifier::FollowSizes() {
   while (true) {
     co_await Sleep(clock_, kSizeRefreshInterval);
     if (handle_counts_.empty()) co_return;
-    if (co_await file_system_.Refresh() != 0) continue;
+    if (co_await mount_.ConfirmMetadata() != 0) continue;
     std::vector<Task<Errno>> updates;
     updates.reserve(handle_counts_.size());
     for (const auto& [number, count] : handle_counts_) updates.push_back(RaiseSize(number));

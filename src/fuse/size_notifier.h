@@ -5,6 +5,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "fs/mount.h"
 #include "fuse/kernel_notifier.h"
 #include "io/io_thread.h"
 
@@ -17,12 +18,9 @@ namespace cleat::cleatfs {
 class SizeNotifier {
  public:
   // `directory` is the mount point.
-  SizeNotifier(KernelNotifier& notifier, IoThread& thread, FileSystem& file_system,
+  SizeNotifier(KernelNotifier& notifier, IoThread& thread, Mount& mount,
                std::filesystem::path directory)
-      : notifier_(notifier),
-        thread_(thread),
-        file_system_(file_system),
-        directory_(std::move(directory)) {}
+      : notifier_(notifier), thread_(thread), mount_(mount), directory_(std::move(directory)) {}
 
   void RecordLookup(InodeNumber directory, const std::string& name, InodeNumber number,
                     pid_t thread_id);
@@ -39,7 +37,7 @@ class SizeNotifier {
   // Returns 0 unless this is the lookup of a reload, whose reply must name the returned inode.
   InodeNumber FindReloadedInode(pid_t thread_id, std::string_view name) const;
 
-  // These follow a FileSystem::Refresh, and ignore the size of an inode that is not open.
+  // These follow a Mount::ConfirmMetadata, and ignore the size of an inode that is not open.
   // Makes the kernel's size at least the current one.
   Task<Errno> RaiseSize(InodeNumber number);
   // Makes the kernel's size, permissions and parent current. Call before each reply to
@@ -56,6 +54,9 @@ class SizeNotifier {
   Task<Errno> ReloadIfStale(InodeNumber number, pid_t thread_id);
   // Waits for the reloads in progress, which need replies.
   Task<> WaitForUpdates();
+  // For a promotion, while the metadata does not change. Makes the sizes of all open files exact,
+  // and ends all tracking. `on_finished` then gets the other inodes that the kernel has.
+  Task<Errno> FinishUpdates(Callback<void(std::set<InodeNumber>)> on_finished);
 
  private:
   // Mode, user ID, group ID, and a directory's parent.
@@ -127,7 +128,7 @@ class SizeNotifier {
   KernelNotifier& notifier_;
   IoThread& thread_;
   Clock& clock_ = thread_.GetRuntime().clock;
-  FileSystem& file_system_;
+  Mount& mount_;
   const std::filesystem::path directory_;
   std::unordered_map<InodeNumber, KnownInode> known_inodes_;
   std::map<InodeNumber, size_t> handle_counts_;

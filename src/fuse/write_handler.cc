@@ -9,8 +9,16 @@ namespace cleat::cleatfs {
 namespace {
 
 constexpr uint64_t kMaxCopyBytes = 1 * kMiB;
+// The mount then writes through until the request succeeds.
+constexpr Duration kWriteBehindRequestTimeout = 2s;
 
 }  // namespace
+
+Task<> WriteHandler::RequestWriteBehind() {
+  if (!is_write_behind_ || context_.writer == nullptr) co_return;
+  const Task<Status> request = context_.writer->RequestWriteBehind();
+  co_await WaitWithTimeout(context_.clock, request, kWriteBehindRequestTimeout);
+}
 
 Task<Errno> WriteHandler::Write(fuse_req_t request, InodeNumber number, uint64_t offset,
                                 Buffer data, fuse_file_info file) {
@@ -40,7 +48,7 @@ Task<Errno> WriteHandler::Write(fuse_req_t request, InodeNumber number, uint64_t
 // With `direct_io`, the kernel sends no fsync for O_DSYNC, whose bit O_SYNC includes. A database
 // on shared storage expects its other nodes to see a write with O_DIRECT that has returned.
 bool WriteHandler::IsDurableOnReturn(int flags) const {
-  return !is_write_behind_ || (flags & (O_DSYNC | O_DIRECT)) != 0;
+  return !context_.writer->MayWriteBehind() || (flags & (O_DSYNC | O_DIRECT)) != 0;
 }
 
 Task<Errno> WriteHandler::WriteData(fuse_req_t request, InodeNumber number, uint64_t offset,
@@ -73,8 +81,7 @@ Task<Errno> WriteHandler::CopyRange(fuse_req_t request, InodeNumber source, Byte
                                     InodeNumber target, uint64_t target_offset,
                                     FileHandle target_handle) {
   const ReadResult result = co_await context_.CancelIfKilled(
-      request,
-      context_.file_system.Read(source, {range.offset, std::min(range.length, kMaxCopyBytes)}));
+      request, context_.mount.Read(source, {range.offset, std::min(range.length, kMaxCopyBytes)}));
   if (result.error != 0) co_return result.error;
   // The request has no flags, and fcntl(2) may have set O_DIRECT since open(2).
   const fuse_file_info file = {.flags = files_.GetOpenFile(target_handle).flags | O_DSYNC,
@@ -115,7 +122,7 @@ Task<Errno> WriteHandler::SyncInode(InodeNumber number, bool includes_times) {
 
 Task<Errno> WriteHandler::Flush(fuse_req_t /*request*/, InodeNumber number, FileHandle handle,
                                 uint64_t lock_owner) {
-  if (context_.writer == nullptr) co_return ENOSYS;  // The kernel stops asking.
+  if (context_.writer == nullptr) co_return kReplyWithSuccess;  // ENOSYS would outlast a promotion.
   const Errno error = co_await context_.writer->GetLocks().TrySetLock(
       {.inode = number, .range = kWholeFileLockRange, .owner = lock_owner});
   std::map<uint64_t, uint64_t>& writes = files_.GetOpenFile(handle).unsynced_writes;

@@ -15,6 +15,8 @@ class WriteHandler {
   // does.
   void EnableWriteBehind() { is_write_behind_ = true; }
   bool IsWriteBehind() const { return is_write_behind_; }
+  // Follows EnableWriteBehind, which takes effect only while no reader objects.
+  Task<> RequestWriteBehind();
 
   Task<Errno> Write(fuse_req_t request, InodeNumber number, uint64_t offset, Buffer data,
                     fuse_file_info file);

@@ -1,7 +1,7 @@
 // Applies arbitrary journal records. Whatever is accepted must survive a metadata dump.
 
 #include "fs/free_space.h"
-#include "fs/metadata.h"
+#include "fs/metadata_dumper.h"
 
 namespace cleat::cleatfs {
 namespace {
@@ -24,7 +24,10 @@ void ApplyAndCopy(std::string_view records) {
   Metadata metadata = MakeMetadata();
   std::ignore = metadata.ApplyRecords(records);
   Metadata copy;
-  CLEAT_CHECK(copy.ApplyRecords(metadata.MakeDump().GetBytes()).ok());
+  MetadataDumper dumper(metadata);
+  dumper.AdvanceCursor(UINT64_MAX);
+  CLEAT_CHECK(dumper.GetOutputBytes() == metadata.GetDumpBytes());
+  CLEAT_CHECK(copy.ApplyRecords(dumper.TakeOutput().GetBytes()).ok());
   CLEAT_CHECK(copy.GetAllocatedBytes() == metadata.GetAllocatedBytes());
   CLEAT_CHECK(copy.CheckTree().ok() == metadata.CheckTree().ok());
   CLEAT_CHECK(FreeSpace::Compute(copy, kMiB, kTiB).ok() ==

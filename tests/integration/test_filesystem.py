@@ -192,7 +192,10 @@ def test_reader_does_not_see_reused_space(shared_cluster: Cluster, volume: str, 
     write_durably(writer.path / "old", b"o" * MIB)
     with open_descriptor(reader.path / "old", os.O_RDONLY) as descriptor:
         os.unlink(writer.path / "old")
-        wait_until(lambda: shared_cluster.get_report("fsck", volume)["file_count"] == 0, "deletion")
+        usage = os.statvfs(writer.path)
+        # Only a writer that lacks space takes that of a reader's open file.
+        wait_until(lambda: run_program("fallocate", "--length", usage.f_blocks * usage.f_frsize,
+                                       writer.path / "new", check=False).returncode == 0, "reuse")
         write_durably(writer.path / "new", b"n" * MIB)
         assert get_errno(os.pread, descriptor, MIB, 0) == errno.ESTALE
 

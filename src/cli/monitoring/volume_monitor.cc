@@ -83,7 +83,7 @@ Status VolumeMonitor::Start(const std::string& address) {
 
 std::unique_ptr<Volume> VolumeMonitor::Attach(std::unique_ptr<Volume> volume) {
   if (!is_started_) return volume;
-  thread_.RunAndWait([this] { counters_.readiness = {}; });
+  thread_.GetRuntime().executor.Post([this] { counters_.readiness = {}; });
   return std::make_unique<MeasuredVolume>(std::move(volume), thread_.GetRuntime().clock, counters_);
 }
 

@@ -22,6 +22,19 @@ Task<> FakeVolume::WaitForLatency() {
   return scheduler_.Sleep(latency.DrawLatency(scheduler_.GetRandom()));
 }
 
+Task<Status> FakeVolume::PublishReaderState(std::string state) {
+  co_await WaitForLatency();
+  storage_.reader_states[this] = std::move(state);
+  co_return Status();
+}
+
+Task<Result<ReaderStateList>> FakeVolume::ListReaderStates() {
+  ReaderStateList list = {.is_complete = storage_.knows_all_readers};
+  for (const auto& [volume, state] : storage_.reader_states) list.states.push_back(state);
+  co_await WaitForLatency();
+  co_return list;
+}
+
 Task<Status> FakeVolume::RefreshSize(Duration /*timeout*/) {
   co_await WaitForLatency();
   size_bytes_ = storage_.bytes.size();

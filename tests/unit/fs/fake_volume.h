@@ -20,6 +20,8 @@ struct FakeStorage {
   uint64_t serial_write_count = 0;
   ByteRange full_range;       // Writes that overlap it report kNoSpace, and stay incomplete.
   bool reports_full = false;  // The result of IsChunkFull.
+  std::map<const Volume*, std::string> reader_states;
+  bool knows_all_readers = true;
 };
 
 // Promises no more than Volume does: each request is atomic, and only overlapping writes are
@@ -43,6 +45,9 @@ class FakeVolume : public Volume {
     co_await WaitForLatency();
     co_return LeadingRun{range.length};
   }
+
+  Task<Status> PublishReaderState(std::string state) override;
+  Task<Result<ReaderStateList>> ListReaderStates() override;
 
  private:
   struct PendingWrite {

@@ -134,11 +134,53 @@ TEST(FileSystemTest, DumpLargerThanOneRequestIsLoaded) {
     const EntryName entry = {kRootInode, fmt::format("{:0255}", index)};
     ASSERT_EQ(system.Run(system.writer->Create(entry, {.mode = S_IFREG})), 0);
   }
+  for (const uint64_t generation = system.GetSuperblock().generation;
+       system.GetSuperblock().generation == generation;) {
+    for (int index = 0; index < 1000; ++index) {
+      ASSERT_EQ(system.Run(system.writer->ChangeAttributes(kRootInode, {})), 0);
+    }
+  }
   ASSERT_TRUE(system.Run(system.writer->Close()).ok());
   JournalReader journal(system.reader_volume);
   ASSERT_TRUE(system.Run(journal.Refresh(kNoTimeout)).ok());
-  EXPECT_GT(journal.GetState().position.dump_bytes, kMaxJournalRequestBytes);
+  EXPECT_GT(journal.GetState().metadata.GetDumpBytes(), kMaxJournalRequestBytes);
   EXPECT_EQ(journal.GetState().metadata.FindInode(kRootInode)->entries.size(), kFileCount);
+}
+
+// Release 0.2.0 writes a dump as one entry.
+TEST(FileSystemTest, EntryLargerThanOneRequestIsLoaded) {
+  TestFileSystem system(1, 65 * kMiB, 32 * kMiB);
+  Transaction transaction;
+  InodeNumber number = kRootInode;
+  while (transaction.GetBytes().size() <= kMaxJournalRequestBytes) {
+    transaction.PutInode(++number, {.mode = S_IFREG});
+  }
+  AppendEntry(system, transaction);
+  ASSERT_EQ(system.Run(system.reader->Refresh()), 0);
+  EXPECT_EQ(system.reader->GetMetadata().GetInodes().size(), number);
+}
+
+TEST(FileSystemTest, AppendsAreSyncedDuringDump) {
+  TestFileSystem system(1, 9 * kMiB, 4 * kMiB);
+  for (int index = 0; index < 5000; ++index) {
+    const EntryName entry = {kRootInode, fmt::format("{:0255}", index)};
+    ASSERT_EQ(system.Run(system.writer->Create(entry, {.mode = S_IFREG})), 0);
+  }
+  const InodeNumber log = system.CreateFile("log", "");
+  std::string expected;
+  for (const uint64_t generation = system.GetSuperblock().generation;
+       system.GetSuperblock().generation == generation; expected += 'a') {
+    for (int index = 0; index < 50; ++index) {
+      ASSERT_EQ(system.Run(system.writer->ChangeAttributes(kRootInode, {})), 0);
+    }
+    const uint64_t payload_bytes = system.storage.payload_bytes;
+    ASSERT_EQ(system.Run(system.writer->Write(log, expected.size(), Buffer::CopyFrom("a"))), 0);
+    ASSERT_EQ(system.Run(system.writer->Sync(log)), 0);
+    ASSERT_LT(system.storage.payload_bytes - payload_bytes,
+              system.writer->GetMetadata().GetDumpBytes());
+  }
+  system.RestartWriter();
+  EXPECT_EQ(system.ReadFile(*system.writer, log), expected);
 }
 
 TEST(FileSystemTest, FullMetadataRefusesFilesUntilOneIsRemoved) {
@@ -316,7 +358,8 @@ TEST(FileSystemTest, ReplacedFileStaysReadableUntilTimeoutOrLackOfSpace) {
 
 TEST(FileSystemTest, WriteFollowsDeferredDiscardThatItOverlaps) {
   TestFileSystem system;
-  WriteQueue queue(*system.writer_volume, system.clock);
+  DataCache cache(/*capacity_bytes=*/0);
+  WriteQueue queue(*system.writer_volume, system.clock, cache);
   const uint64_t data_offset = system.GetSuperblock().GetDataOffset();
   for (uint64_t index = 0; index < 1000; ++index) queue.StartDiscard({data_offset + index, 1}, {});
   queue.StartWrite(data_offset + 999, Buffer::CopyFrom("n"), {});

@@ -36,6 +36,13 @@ class PropertyRun {
   PropertyRun(uint64_t seed, Coverage& coverage)
       : system_(seed, (1 + seed % 2) * kMiB), random_(seed), coverage_(coverage) {}
 
+  // Adds scans, and replaces some crashes with promotions.
+  void EnableCacheAndPromotion() {
+    system_.writer_options.cache_bytes = random_.DrawChoice({96 * kKiB, 512 * kKiB, 8 * kMiB});
+    system_.RestartWriter();
+    standby_ = *system_.Run(Reader::Open(system_.reader_volume));
+  }
+
   void RunSteps() {
     for (int step = 0; step < kStepCount && !testing::Test::HasFailure(); ++step) {
       RunStep();
@@ -69,7 +76,21 @@ class PropertyRun {
     ChangeFile(file);
   }
 
+  // Leaves prefetches in progress, which the next changes overlap.
+  void CheckScan(InodeNumber file) {
+    const std::string_view contents = *history_.back().FindContents(file);
+    ByteRange range = {random_.DrawIndex(contents.size() + 1), 8 * kKiB};
+    for (uint64_t count = 3 + random_.DrawIndex(20); count > 0 && range.offset <= contents.size();
+         --count, range.offset = range.end()) {
+      const ReadResult result = system_.Run(GetWriter().Read(file, range));
+      ASSERT_EQ(result.error, 0);
+      ASSERT_TRUE(result.data.view() == contents.substr(range.offset, range.length))
+          << range.offset;
+    }
+  }
+
   void CheckWriterRead(InodeNumber file) {
+    if (standby_ && random_.DrawBool()) return CheckScan(file);
     const std::string_view contents = *history_.back().FindContents(file);
     const ByteRange range = {random_.DrawIndex(contents.size() + 1),
                              random_.DrawLogUniform(kKiB, 80 * kKiB)};
@@ -232,7 +253,12 @@ class PropertyRun {
   }
 
   void CrashAndCheck() {
-    system_.RestartWriter();
+    if (standby_ && random_.DrawBool()) {
+      system_.PromoteReader(*standby_);
+      standby_ = *system_.Run(Reader::Open(system_.reader_volume));
+    } else {
+      system_.RestartWriter();
+    }
     size_t index = history_.size() - 1;
     while (!history_[index].MatchesMetadata(GetWriter().GetMetadata())) {
       ASSERT_GT(index--, durable_version_) << "the metadata is no prefix of the changes";
@@ -255,6 +281,7 @@ class PropertyRun {
   }
 
   TestFileSystem system_;
+  std::unique_ptr<Reader> standby_;
   Random random_;
   Coverage& coverage_;
   std::vector<Reference> history_ = {Reference()};  // A version is an index into it.
@@ -265,18 +292,28 @@ class PropertyRun {
   std::vector<Task<>> reads_;
 };
 
-TEST(FileSystemPropertyTest, MatchesReferenceThroughCrashes) {
+void RunSeeds(bool has_cache_and_promotion) {
   const char* variable = std::getenv("CLEAT_SEED_COUNT");
   const uint64_t seed_count = variable == nullptr ? 200 : std::stoull(variable);
   Coverage coverage;
-  for (uint64_t seed = 1; seed <= seed_count && !HasFailure(); ++seed) {
+  for (uint64_t seed = 1; seed <= seed_count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed {}", seed));
-    PropertyRun(seed, coverage).RunSteps();
+    PropertyRun run(seed, coverage);
+    if (has_cache_and_promotion) run.EnableCacheAndPromotion();
+    run.RunSteps();
   }
   EXPECT_GT(coverage.lossy_crash_count, 0);
   EXPECT_GT(coverage.dump_count, 0);
   EXPECT_GT(coverage.no_space_count, 0);
   EXPECT_GT(coverage.stale_read_count, 0);
+}
+
+TEST(FileSystemPropertyTest, MatchesReferenceThroughCrashes) {
+  RunSeeds(/*has_cache_and_promotion=*/false);
+}
+
+TEST(FileSystemPropertyTest, MatchesReferenceWithCacheAndPromotions) {
+  RunSeeds(/*has_cache_and_promotion=*/true);
 }
 
 }  // namespace

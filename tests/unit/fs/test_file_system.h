@@ -33,8 +33,20 @@ struct TestFileSystem {
   void RestartWriter() {
     writer.reset();
     writer_volume.reset();
-    writer_volume.emplace(scheduler, storage, /*is_writer=*/true);
-    writer = *Run(Writer::Open(*writer_volume, clock));
+    writer_volume = std::make_unique<FakeVolume>(scheduler, storage, /*is_writer=*/true);
+    writer = *Run(Writer::Open(*writer_volume, clock, writer_options));
+  }
+
+  // Fences the writer, and replaces it with one that continues from `standby`.
+  void PromoteReader(Reader& standby) {
+    const auto fenced_volume = std::move(writer_volume);
+    const auto fenced_writer = std::move(writer);
+    writer_volume = std::make_unique<FakeVolume>(scheduler, storage, /*is_writer=*/true);
+    const auto start_writer = [this](JournalState& state) {
+      writer = *Writer::OpenFromState(*writer_volume, clock, state, writer_options);
+      return Status();
+    };
+    CLEAT_CHECK(Run(standby.Retire(start_writer)).ok());
   }
 
   // Creates a file in the root directory, and syncs it.
@@ -57,7 +69,8 @@ struct TestFileSystem {
   Scheduler scheduler;
   SchedulerClock clock{scheduler};
   FakeStorage storage;
-  std::optional<FakeVolume> writer_volume;
+  WriterOptions writer_options;
+  std::unique_ptr<FakeVolume> writer_volume;
   FakeVolume reader_volume{scheduler, storage, /*is_writer=*/false};
   std::unique_ptr<Writer> writer;
   std::unique_ptr<Reader> reader;

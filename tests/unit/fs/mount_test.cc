@@ -1,0 +1,158 @@
+#include "fs/mount.h"
+
+#include <gtest/gtest.h>
+
+#include "unit/fs/test_file_system.h"
+
+namespace cleat::cleatfs {
+namespace {
+
+class MountTest : public testing::Test, public TestFileSystem {
+ protected:
+  using TestFileSystem::Run;
+
+  std::unique_ptr<Mount> OpenMount(AccessMode mode, uint64_t cache_bytes = kDefaultCacheBytes) {
+    const auto open_volume = [this](AccessMode volume_mode) { return OpenVolume(volume_mode); };
+    return *Run(Mount::Open(open_volume, clock, mode, cache_bytes));
+  }
+
+  Task<Result<std::unique_ptr<Volume>>> OpenVolume(AccessMode mode) {
+    CLEAT_CO_RETURN_IF_ERROR(open_status_);
+    auto volume = std::make_unique<FakeVolume>(scheduler, storage, mode == AccessMode::kWriter);
+    if (mode == AccessMode::kWriter) co_await Sleep(clock, kCacheLeaseDuration);
+    co_return std::move(volume);
+  }
+
+  // Reads the file in pages, and returns the number of volume reads.
+  uint64_t ScanFile(Mount& mount) {
+    const uint64_t read_count = storage.read_count;
+    for (uint64_t offset = 0; offset < contents_.size(); offset += 8 * kKiB) {
+      EXPECT_TRUE(Run(mount.Read(file_, {offset, 8 * kKiB})).data.view() ==
+                  contents_.substr(offset, 8 * kKiB));
+    }
+    return storage.read_count - read_count;
+  }
+
+  void RemoveFile() {
+    ASSERT_EQ(Run(primary_->GetWriter()->Remove({kRootInode, "file"}, /*is_directory=*/false)), 0);
+    scheduler.RunFor(10s);
+  }
+
+  bool HasFile() const { return primary_->GetMetadata().FindInode(file_) != nullptr; }
+
+  Status open_status_;
+  const std::string contents_ = std::string(2 * kMiB, 'a');
+  const InodeNumber file_ = CreateFile("file", contents_);
+  std::unique_ptr<Mount> primary_ = OpenMount(AccessMode::kWriter);
+  std::unique_ptr<Mount> replica_ = OpenMount(AccessMode::kReader);
+};
+
+TEST_F(MountTest, OpenFileOutlivesItsNameAndTheWriter) {
+  ASSERT_EQ(Run(replica_->OpenFile(file_, /*is_read_write=*/false)), 0);
+  RemoveFile();
+  primary_ = OpenMount(AccessMode::kWriter);
+  scheduler.RunFor(1min);
+  ScanFile(*replica_);
+  replica_->CloseFile(file_, /*is_read_write=*/false);
+  scheduler.RunFor(5s);
+  EXPECT_FALSE(HasFile());
+}
+
+TEST_F(MountTest, DeadReaderKeepsFileUntilCompleteListLacksIt) {
+  replica_.reset();
+  RemoveFile();
+  storage.reader_states.clear();
+  storage.knows_all_readers = false;
+  scheduler.RunFor(5s);
+  EXPECT_TRUE(HasFile());
+  storage.knows_all_readers = true;
+  scheduler.RunFor(5s);
+  EXPECT_FALSE(HasFile());
+}
+
+TEST_F(MountTest, WriterWithoutSpaceTakesThatOfReadersFile) {
+  ASSERT_EQ(Run(replica_->OpenFile(file_, /*is_read_write=*/false)), 0);
+  RemoveFile();
+  ASSERT_EQ(Run(primary_->GetWriter()->Create({kRootInode, "new"}, {.mode = S_IFREG})), 0);
+  const Buffer data = Buffer::CopyFrom(std::string(3 * kMiB, 'b'));
+  ASSERT_EQ(Run(primary_->GetWriter()->Write(file_ + 1, 0, data)), 0);
+  EXPECT_EQ(Run(replica_->Read(file_, {0, 1})).error, ESTALE);
+}
+
+TEST_F(MountTest, ReadWriteOpenWaitsForEveryReturnedWrite) {
+  Writer& primary = *primary_->GetWriter();
+  ASSERT_TRUE(Run(primary.RequestWriteBehind()).ok());
+  ASSERT_TRUE(primary.MayWriteBehind());
+  ASSERT_EQ(Run(replica_->ConfirmMetadata()), 0);
+  storage.full_range = primary.GetMetadata().GetInode(file_).extents.FindExtents()[0].volume_range;
+  ASSERT_EQ(Run(primary.Write(file_, 0, Buffer::CopyFrom("b"))), 0);
+  EXPECT_EQ(Run(replica_->OpenFile(file_, /*is_read_write=*/true)), EROFS);
+  EXPECT_FALSE(primary.MayWriteBehind());
+  storage.full_range = {};
+  ASSERT_EQ(Run(replica_->OpenFile(file_, /*is_read_write=*/true)), 0);
+  EXPECT_EQ(Run(replica_->Read(file_, {0, 1})).data.view(), "b");
+  scheduler.RunFor(1min);
+  EXPECT_FALSE(primary.MayWriteBehind());
+  replica_->CloseFile(file_, /*is_read_write=*/true);
+  scheduler.RunFor(1min);
+  EXPECT_TRUE(primary.MayWriteBehind());
+  ASSERT_TRUE(Run(primary_->Close(30s)).ok());
+  primary_.reset();
+  EXPECT_EQ(Run(replica_->OpenFile(file_, /*is_read_write=*/true)), 0);
+}
+
+TEST_F(MountTest, ReaderIsRefusedBesideWriterThatHasMissedItsState) {
+  ASSERT_EQ(Run(replica_->OpenFile(file_, /*is_read_write=*/true)), 0);
+  ASSERT_TRUE(Run(primary_->GetWriter()->RequestWriteBehind()).ok());
+  ASSERT_TRUE(primary_->GetWriter()->MayWriteBehind());
+  primary_.reset();
+  EXPECT_EQ(Run(replica_->Read(file_, {0, 1})).error, EROFS);
+  EXPECT_EQ(Run(replica_->ConfirmMetadata()), EROFS);
+  ASSERT_TRUE(Run(replica_->Promote()).ok());
+  ScanFile(*replica_);
+}
+
+TEST_F(MountTest, PromotionKeepsDeletedOpenFileAndCallsInProgress) {
+  ASSERT_EQ(Run(replica_->OpenFile(file_, /*is_read_write=*/true)), 0);
+  RemoveFile();
+  std::vector<Task<ReadResult>> reads;
+  std::vector<Task<Errno>> confirmations;
+  Task<Status> promotion = replica_->Promote();
+  for (; promotion.IsRunning(); scheduler.RunFor(200us)) {
+    reads.push_back(replica_->Read(file_, {0, 1}));
+    confirmations.push_back(replica_->ConfirmMetadata());
+  }
+  ASSERT_TRUE(promotion.TakeResult().ok());
+  scheduler.RunFor(10s);
+  for (Task<ReadResult>& read : reads) EXPECT_EQ(read.TakeResult().data.view(), "a");
+  for (Task<Errno>& confirmation : confirmations) EXPECT_EQ(confirmation.TakeResult(), 0);
+  ScanFile(*replica_);
+  replica_->CloseFile(file_, /*is_read_write=*/true);
+  scheduler.RunFor(5s);
+  EXPECT_EQ(replica_->GetMetadata().FindInode(file_), nullptr);
+}
+
+TEST_F(MountTest, FailedPromotionLeavesReader) {
+  open_status_ = Status(StatusCode::kPermissionDenied);
+  EXPECT_EQ(Run(replica_->Promote()).code(), StatusCode::kPermissionDenied);
+  EXPECT_EQ(replica_->GetWriter(), nullptr);
+  ScanFile(*replica_);
+}
+
+TEST_F(MountTest, FencedWriterDoesNotAnswerFromCache) {
+  ScanFile(*primary_);
+  ASSERT_TRUE(Run(replica_->Promote()).ok());
+  EXPECT_EQ(Run(primary_->Read(file_, {0, 8 * kKiB})).error, EIO);
+  EXPECT_EQ(Run(primary_->Promote()).code(), StatusCode::kFenced);
+}
+
+TEST_F(MountTest, ScanReadsAheadWithinCacheSize) {
+  EXPECT_LT(ScanFile(*primary_), 32);
+  EXPECT_LE(ScanFile(*primary_), 1);  // The lease.
+  primary_ = OpenMount(AccessMode::kWriter, kMiB);
+  ScanFile(*primary_);
+  EXPECT_GE(ScanFile(*primary_), 4);
+}
+
+}  // namespace
+}  // namespace cleat::cleatfs
