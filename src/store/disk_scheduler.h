@@ -89,6 +89,9 @@ class DiskScheduler {
   void SetCheckpointsOverdue(bool are_overdue) { are_checkpoints_overdue_ = are_overdue; }
   bool AreCheckpointsOverdue() const { return are_checkpoints_overdue_; }
   Task<> WaitForSlice(WorkClass work_class) { return runtime_.executor.WaitForSlice(work_class); }
+  Task<> RunBulkWork(uint64_t byte_count, Callback<> work) {
+    return runtime_.executor.RunBulkWork(byte_count, std::move(work));
+  }
 
  private:
   // Emptied by the first of its two queues that reaches it.

@@ -5,6 +5,7 @@
 
 #include "base/blocks.h"
 #include "base/tuning.h"
+#include "store/checkpoint/cached_run.h"
 
 namespace cleat {
 namespace {
@@ -49,10 +50,19 @@ Task<Status> ReadAndApplyRun(const ChunkView& view, ImageUpdate& update, Overlay
   co_return co_await write_blocks(next_offset, run.range.end());
 }
 
-Task<Status> ApplyDataRun(const ChunkView& view, ImageUpdate& update, const OverlayRun& run) {
-  std::optional<ChecksummedBlocks> blocks = view.FindChecksummedBlocks(run.range);
-  if (!blocks) return ReadAndApplyRun(view, update, run);
-  return update.OverwriteBlocks(run.range.offset, *std::move(blocks), run.seq);
+Task<Status> ApplyDataRun(const ChunkView& view, ImageUpdate& update, OverlayRun run) {
+  std::optional<CachedRun> cached = CachedRun::Find(view.GetOverlay(), run.range);
+  const auto blocks =
+      std::allocate_shared<std::optional<ChecksummedBlocks>>(FreeListAllocator<char>());
+  if (cached) {
+    const uint64_t work_bytes = cached->GetWorkBytes();
+    Callback<> assemble = [source = *std::move(cached), blocks] {
+      *blocks = source.AssembleBlocks();
+    };
+    co_await update.GetScheduler().RunBulkWork(work_bytes, std::move(assemble));
+  }
+  if (!*blocks) co_return co_await ReadAndApplyRun(view, update, run);
+  co_return co_await update.OverwriteBlocks(run.range.offset, std::move(**blocks), run.seq);
 }
 
 }  // namespace
@@ -80,7 +90,7 @@ Task<Status> ApplyOverlay(const ChunkView& view, ImageUpdate& update, Semaphore&
     const size_t end_index = std::min(data_runs.size(), index + kRunsPerSubmissionLock);
     for (; index < end_index && !writes.HasFailed(); ++index) {
       const OverlayRun& run = data_runs[index];
-      if (index % kPrefetchedRecordCount == 0) view.PrefetchAfter(run.range.offset);
+      if (index % kPrefetchedRecordCount == 0) view.GetOverlay().PrefetchAfter(run.range.offset);
       co_await update.Schedule(writes, run.range.length,
                                [&] { return ApplyDataRun(view, update, run); });
     }

@@ -42,6 +42,7 @@ class ImageUpdate {
     DiskScheduler::Permit permit = co_await scheduler.Acquire({work_class_}, io_bytes);
     window.Add(scheduler.Track(std::move(permit), start()));
   }
+  DiskScheduler& GetScheduler() const { return image_.GetScheduler(); }
   Task<> WaitForSlice() { return image_.GetScheduler().WaitForSlice(work_class_); }
 
   // Declares that `range` has been written, before any change to it. From then on, discards in it

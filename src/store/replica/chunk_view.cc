@@ -205,33 +205,6 @@ std::optional<OverlayRun> ChunkView::FindOverlayRun(uint64_t offset) const {
   return run;
 }
 
-std::optional<ChecksummedBlocks> ChunkView::FindChecksummedBlocks(ByteRange range) const {
-  ChecksummedBlocks blocks;
-  for (uint64_t offset = range.offset; offset < range.end();) {
-    const Extent* extent = overlay_.FindNext(offset);
-    if (extent == nullptr || extent->range.offset > offset) return std::nullopt;
-    const LoggedRecord& record = *extent->record;
-    if (!record.entry || record.IsDamaged()) return std::nullopt;
-    const Buffer& payload = record.entry->GetCachedPayload();
-    const uint64_t payload_offset = offset - record.header.range.offset;
-    const uint64_t length = std::min(extent->range.end(), range.end()) - offset;
-    if (payload.empty() || payload_offset % kBlockBytes != 0 || length % kBlockBytes != 0) {
-      return std::nullopt;
-    }
-    blocks.buffers.push_back(payload.Slice(payload_offset, length));
-    const BlockCrcs& known_checksums = record.entry->GetImageChecksums();
-    for (size_t index = payload_offset / kBlockBytes; index * kBlockBytes < payload_offset + length;
-         ++index, offset += kBlockBytes) {
-      blocks.checksums.push_back(
-          known_checksums.empty()
-              ? BlockChecksum::Compute(payload.view().substr(index * kBlockBytes, kBlockBytes),
-                                       record.entry->GetBlockCrcs()[index], offset)
-              : BlockChecksum{known_checksums[index], /*has_hash=*/true});
-    }
-  }
-  return blocks;
-}
-
 Task<std::optional<ExpectedChecksum>> ChunkView::FindExpectedChecksum(uint64_t offset) const {
   if (!overlay_.FindAll({offset, kBlockBytes}).empty()) co_return std::nullopt;
   co_return co_await image_.FindExpectedChecksum(offset);

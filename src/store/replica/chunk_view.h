@@ -37,6 +37,7 @@ class ChunkView {
   ChunkView(Image& image, Seq image_seq, Log& log, const ExtentMap& overlay, DiskFlow flow)
       : image_(image), image_seq_(image_seq), log_(log), overlay_(overlay), flow_(flow) {}
 
+  const ExtentMap& GetOverlay() const { return overlay_; }
   Clock& GetClock() const { return image_.GetClock(); }
 
   // `range` is not empty and needs no alignment. The image is read only for uncovered bytes. Fails
@@ -48,10 +49,6 @@ class ChunkView {
   // Returns the first run at or after the block-aligned `offset`. One with data is within the span
   // of one table page.
   std::optional<OverlayRun> FindOverlayRun(uint64_t offset) const;
-  void PrefetchAfter(uint64_t offset) const { overlay_.PrefetchAfter(offset); }
-  // Returns nothing unless each block of `range` is a block of a cached payload.
-  std::optional<ChecksummedBlocks> FindChecksummedBlocks(ByteRange range) const;
-
   // As Image::FindExpectedChecksum. Returns nothing for a block that the overlay changes.
   Task<std::optional<ExpectedChecksum>> FindExpectedChecksum(uint64_t offset) const;
   // As Image::ReadFragments, with the overlay.

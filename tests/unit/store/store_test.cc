@@ -60,6 +60,28 @@ TEST_F(StoreTest, SmallRecordDoesNotWaitForBulkRecord) {
   EXPECT_EQ(replica_->GetRecordLog().ListRecords(), (LogRuns{{2, 41, 1}}));
 }
 
+TEST_F(StoreTest, DurabilityHandlerRunsOnceForEachStartedAppend) {
+  RecordLog& log = replica_->GetRecordLog();
+  std::vector<Seq> durable_seqs;
+  log.SetDurabilityHandler([&](const RecordHeader& header, WorkClass) {
+    EXPECT_GE(replica_->GetState().contiguous_seq, header.seq);
+    durable_seqs.push_back(header.seq);
+  });
+  EXPECT_EQ(log.StartAppend(MakeWrite(1, 0, "a")), RecordPresence::kPending);
+  EXPECT_EQ(log.StartAppend(MakeWrite(1, 0, "a")), RecordPresence::kPending);
+  std::ignore = log.Append(MakeWrite(2, 1, "b"));
+  std::ignore = log.Append(MakeWrite(3, 2, "c"));
+  EXPECT_EQ(log.StartAppend(MakeWrite(3, 2, "c")), RecordPresence::kPending);
+  EXPECT_TRUE(durable_seqs.empty());
+  RunUntilIdle();
+  EXPECT_EQ(log.StartAppend(MakeWrite(1, 0, "a")), RecordPresence::kDurable);
+  store_.GetDrive().GetOptions().write_error_probability = 1;
+  EXPECT_EQ(log.StartAppend(MakeWrite(4, 3, "d")), RecordPresence::kPending);
+  RunUntilIdle();
+  EXPECT_EQ(log.StartAppend(MakeWrite(4, 3, "d")), RecordPresence::kAbsent);
+  EXPECT_EQ(durable_seqs, (std::vector<Seq>{1, 3}));
+}
+
 TEST_F(StoreTest, SealWaitsForEarlierAppends) {
   store_.GetDrive().SetFilter(
       [](const DiskOperation& operation) { return operation.range.length >= 256 * kKiB; });
