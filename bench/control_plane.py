@@ -43,7 +43,7 @@ class Experiment:
 
     def measure_creation(self, volume_count: int, chunk_count: int) -> None:
         size, remainder = divmod(chunk_count - MAX_VOLUME_CHUNKS, volume_count - 1)
-        with ThreadPoolExecutor(8) as pool:
+        with ThreadPoolExecutor(32) as pool:
             self.record_seconds("create_all_s", lambda: list(pool.map(
                 lambda index: self.create_volume(f"v{index}", size + (index < remainder)),
                 range(volume_count - 1))))

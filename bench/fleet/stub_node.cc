@@ -1,6 +1,7 @@
 #include "stub_node.h"
 
 #include "rpc/heartbeat_methods.h"
+#include "rpc/latency_histogram.h"
 
 namespace cleat {
 namespace {
@@ -12,6 +13,7 @@ constexpr Duration kLargeTimeout = 4s;
 constexpr Duration kRoundDelay = 100ms;
 constexpr Duration kMinSpacing = 5ms;
 
+constexpr Duration kRoundTrip = 200us;
 constexpr uint64_t kBootCount = 1;
 constexpr uint64_t kDiskBytes = 40 * kTiB;
 
@@ -102,6 +104,11 @@ Task<Status> StubNode::SendHeartbeat() {
   request_.set_sequence(request_.sequence() + 1);
   proto::HeartbeatRequest request = request_;
   request_.clear_primaries();
+  for (const NodeId peer : peers_) {
+    proto::PeerRoundTrips& round_trips = *request.mutable_latency_report()->add_round_trips();
+    round_trips.set_node_id(peer.value);
+    LatencyHistogram::RecordSample(*round_trips.mutable_counts(), kRoundTrip);
+  }
   const bool is_complete = request.report_kind() == proto::HeartbeatRequest::COMPLETE;
   if (request.report_kind() != proto::HeartbeatRequest::DIFFERENCE) request.clear_primaries();
   if (is_complete) {

@@ -13,6 +13,8 @@ inline constexpr std::string_view kFrozenMessage =
     "the metadata is older than what the chunkservers have seen, or is partly restored; run "
     "`cleat metadata restore --overwrite` with the latest backup";
 
+struct VolumeCreation;
+
 // What the parts of a leader share. It outlives them.
 struct LeaderContext {
   Runtime& runtime;
@@ -27,6 +29,7 @@ struct LeaderContext {
   ReportScheduler reports{state};
   VolumeUsers volume_users{};
   ReaderStateTable reader_states{};
+  std::deque<std::shared_ptr<VolumeCreation>> waiting_creations{};
   // The chunks with an `unusable_member_mask`, in order of the time at which that is cleared.
   std::deque<std::pair<Instant, ChunkId>> unusable_member_expiries{};
   uint64_t term = 0;  // The version of this leader's first transaction.

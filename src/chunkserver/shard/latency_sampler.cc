@@ -89,7 +89,10 @@ Task<> LatencySampler::ProbePeer(NodeId node, std::shared_ptr<Channel> channel) 
   Peer& peer = entry->second;
   const Instant now = context_.Now();
   peer.connected_at = response.ok() ? std::min(peer.connected_at, now) : Instant::max();
-  if (sent_at < peer.connected_at) co_return;
+  // A link that loses many large packets can pass the pings, and no probe.
+  const bool has_stalled =
+      now - sent_at >= kStallTimeout && now < peer.member.support_expiry->load();
+  if (sent_at < peer.connected_at && !has_stalled) co_return;
   LatencyHistogram::RecordSample(peer.counts, now - sent_at);
   peer.lanes->RecordProbeLatency(now - sent_at);
 }

@@ -98,10 +98,11 @@ Task<> MetadataWriter::WriteCluster(proto::ClusterRecord record) {
   return Submit(std::move(change));
 }
 
-Task<> MetadataWriter::CreateVolume(proto::ClusterRecord cluster, proto::VolumeRecord volume) {
+Task<> MetadataWriter::CreateVolumes(proto::ClusterRecord cluster,
+                                     const std::vector<proto::VolumeRecord>& volumes) {
   MetadataChange change;
   AddClusterWrite(change, std::move(cluster));
-  AddVolumeWrite(change, std::move(volume));
+  for (const proto::VolumeRecord& volume : volumes) AddVolumeWrite(change, volume);
   return Submit(std::move(change));
 }
 

@@ -19,7 +19,8 @@ class MetadataWriter {
 
   // These require the `write_lock` of the singleton record until they complete.
   Task<> WriteCluster(proto::ClusterRecord record);
-  Task<> CreateVolume(proto::ClusterRecord cluster, proto::VolumeRecord volume);
+  Task<> CreateVolumes(proto::ClusterRecord cluster,
+                       const std::vector<proto::VolumeRecord>& volumes);
   Task<> DeleteVolume(proto::ClusterRecord cluster, VolumeId volume);
   Task<> WriteRevocations(proto::RevocationRecord record);
 

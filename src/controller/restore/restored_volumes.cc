@@ -143,7 +143,7 @@ Task<> RestoredVolumes::RecoverVolume(VolumeId id) {
   IdSet unknown_ids(cluster.unknown_volume_ids());
   unknown_ids.RemoveRange(id.value, id.value + 1);
   *cluster.mutable_unknown_volume_ids() = unknown_ids.Encode();
-  co_await context_.writer.CreateVolume(std::move(cluster), std::move(record));
+  co_await context_.writer.CreateVolumes(std::move(cluster), {record});
 }
 
 }  // namespace cleat

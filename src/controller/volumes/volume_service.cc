@@ -17,8 +17,15 @@
 #include "rpc/volume_limits.h"
 
 namespace cleat {
+
+struct VolumeCreation {
+  proto::CreateVolumeRequest request;
+  std::optional<Result<VolumeId>> result;
+};
+
 namespace {
 
+constexpr size_t kMaxCreationsPerTransaction = 64;
 constexpr int kMaxDeletionTokens = 256;
 constexpr size_t kMaxListedUsers = 8;
 // A new leader has heard from every running node by then.
@@ -231,21 +238,15 @@ Task<Status> SaveSizeOnNodes(LeaderContext& context, SummaryPublisher& summaries
   }
 }
 
-Task<Result<VolumeId>> StoreNewVolume(LeaderContext& context, proto::CreateVolumeRequest request) {
-  ClusterState& state = context.state;
-  const Semaphore::Permit lock = co_await state.cluster.write_lock.Acquire();
-  CLEAT_CO_RETURN_IF_ERROR(context.CheckCanChangeMetadata());
-  if (const VolumeState* existing = state.FindVolumeByName(request.name())) {
-    if (request.request_token() != 0 &&
-        existing->record.creation_token() == request.request_token()) {
-      co_return existing->GetId();
-    }
-    co_return Status(StatusCode::kAlreadyExists, "volume {} already exists", request.name());
+Result<VolumeId> CheckIsRetry(const VolumeState& existing,
+                              const proto::CreateVolumeRequest& request) {
+  if (request.request_token() != 0 && existing.record.creation_token() == request.request_token()) {
+    return existing.GetId();
   }
-  CLEAT_CO_RETURN_IF_ERROR(CheckCapacity(context, GetChunkCount(request.size_bytes())));
-  proto::ClusterRecord cluster = state.cluster.record;
-  const VolumeId id{cluster.next_volume_id()};
-  cluster.set_next_volume_id(id.value + 1);
+  return Status(StatusCode::kAlreadyExists, "volume {} already exists", request.name());
+}
+
+proto::VolumeRecord MakeVolumeRecord(VolumeId id, const proto::CreateVolumeRequest& request) {
   proto::VolumeRecord volume;
   volume.set_volume_id(id.value);
   volume.set_name(request.name());
@@ -253,10 +254,50 @@ Task<Result<VolumeId>> StoreNewVolume(LeaderContext& context, proto::CreateVolum
   volume.set_creation_token(request.request_token());
   volume.set_has_all_acknowledgments(true);
   EncodeLimits(DecodeLimits(request), volume);
-  co_await context.writer.CreateVolume(std::move(cluster), std::move(volume));
-  state.FindVolume(id)->is_created_in_term = true;
-  spdlog::info("created volume {} with ID {}", request.name(), id);
-  co_return id;
+  return volume;
+}
+
+// Sets the results of the first waiting creations. They share a transaction, since each changes the
+// cluster's record. The caller holds its `write_lock`.
+Task<> StoreWaitingVolumes(LeaderContext& context) {
+  proto::ClusterRecord cluster = context.state.cluster.record;
+  std::vector<proto::VolumeRecord> volumes;
+  uint64_t chunk_count = 0;
+  for (auto& queue = context.waiting_creations;
+       !queue.empty() && volumes.size() < kMaxCreationsPerTransaction; queue.pop_front()) {
+    auto& [request, result] = *queue.front();
+    if (std::ranges::count(volumes, request.name(), &proto::VolumeRecord::name) > 0) break;
+    const uint64_t new_chunk_count = chunk_count + GetChunkCount(request.size_bytes());
+    if (const Status status = context.CheckCanChangeMetadata(); !status.ok()) {
+      result = status;
+    } else if (const VolumeState* existing = context.state.FindVolumeByName(request.name())) {
+      result = CheckIsRetry(*existing, request);
+    } else if (const Status capacity = CheckCapacity(context, new_chunk_count); !capacity.ok()) {
+      if (!volumes.empty()) break;  // The error would count their chunks too.
+      result = capacity;
+    } else {
+      const VolumeId id{cluster.next_volume_id()};
+      cluster.set_next_volume_id(id.value + 1);
+      volumes.push_back(MakeVolumeRecord(id, request));
+      chunk_count = new_chunk_count;
+      result = id;
+    }
+  }
+  if (volumes.empty()) co_return;
+  co_await context.writer.CreateVolumes(std::move(cluster), volumes);
+  for (const proto::VolumeRecord& volume : volumes) {
+    context.state.FindVolume({volume.volume_id()})->is_created_in_term = true;
+    spdlog::info("created volume {} with ID {}", volume.name(), volume.volume_id());
+  }
+}
+
+Task<Result<VolumeId>> StoreNewVolume(LeaderContext& context, proto::CreateVolumeRequest request) {
+  const auto creation = std::make_shared<VolumeCreation>(std::move(request));
+  context.waiting_creations.push_back(creation);
+  // An earlier holder may have set the result, and releases the lock only after its commit.
+  const Semaphore::Permit lock = co_await context.state.cluster.write_lock.Acquire();
+  while (!creation->result) co_await StoreWaitingVolumes(context);
+  co_return *creation->result;
 }
 
 Status CheckNotInUse(const LeaderContext& context, const VolumeState& volume) {

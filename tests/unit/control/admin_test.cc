@@ -33,6 +33,33 @@ TEST_F(AdminTest, CreationWaitsOnlyForABriefRestart) {
   EXPECT_EQ(CreateVolume("second", 1).status().code(), StatusCode::kConflict);
 }
 
+TEST_F(AdminTest, ConcurrentCreationsShareTransactionsAndKeepNamesUnique) {
+  StartCluster(3, 3);
+  const uint64_t transaction_count = GetClusterStatus().transaction_count();
+  std::vector<Task<Result<proto::VolumeSummary>>> calls;
+  for (uint64_t index = 0; index < 110; ++index) {
+    auto request =
+        MakeNamedRequest<proto::CreateVolumeRequest>(fmt::format("v{}", index * 10 / 11));
+    request.set_size_bytes(kChunkBytes);
+    request.set_request_token(index + 1);
+    calls.push_back(administrator_->controllers.Call(kCreateVolume, request, 60s, 10s));
+  }
+  std::set<uint64_t> ids;
+  for (auto& call : calls) {
+    const Result<proto::VolumeSummary> volume = simulation_.RunUntilDone(std::move(call));
+    if (volume.ok()) {
+      EXPECT_TRUE(ids.insert(volume->volume_id()).second);
+    } else {
+      EXPECT_EQ(volume.status().code(), StatusCode::kAlreadyExists);
+    }
+  }
+  EXPECT_EQ(ids.size(), 100);
+  EXPECT_LT(GetClusterStatus().transaction_count() - transaction_count, 50);
+  GetLeader().machine->CrashProcesses();
+  EXPECT_EQ(Call(kListVolumes, {})->volumes_size(), 100);
+  EXPECT_GT(CreateVolume("next", 1)->volume_id(), *ids.rbegin());
+}
+
 TEST_F(AdminTest, InvalidVolumesAreRefused) {
   StartCluster(4, 2);
   EXPECT_EQ(CreateVolume("v", 1).status().code(), StatusCode::kConflict);

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "chunkserver/peer_messages.h"
+#include "simulation/harness/message_decoding.h"
 #include "unit/control/test_cluster.h"
 
 namespace cleat {
@@ -147,6 +149,19 @@ TEST_F(SlowNodeTest, EachNodeOfASlowRackIsFound) {
   for (const char* name : {"node0", "node3", "node6"}) DelayLink(name, kLinkDelay);
   simulation_.RunFor(5s);
   EXPECT_THAT(ListSlowNodes(), testing::ElementsAre("node0", "node3", "node6"));
+}
+
+// K35.
+TEST_F(SlowNodeTest, NodeWhoseProbesTimeOutWhileItsPingsArriveIsFound) {
+  StartWithVolume(6, 3, kChunkCount);
+  simulation_.GetNetwork().SetFilter(
+      [](const NetworkPort& from, const NetworkPort& to, const Message& message) {
+        const bool is_lost =
+            (from.machine == "node0" || to.machine == "node0") && MatchMessage(message, kBarrier);
+        return is_lost ? FilterAction::kDrop : FilterAction::kDeliver;
+      });
+  simulation_.RunFor(8s);
+  EXPECT_THAT(ListSlowNodes(), testing::ElementsAre("node0"));
 }
 
 TEST_F(SlowNodeTest, VerySlowNodeHidesNoOther) {
