@@ -43,6 +43,10 @@ latency was tried first: it took 6 s for a node that pauses for 20 of each 100 m
 **Handovers made nodes slow, which caused more handovers.** At 27,000 replicas a node, the target of the balancer stalled often enough to be marked, and lost
 its primaries again. A second node followed. So a lack of CPU time no longer counts just after many primaries have moved.
 
+**A primary that fills its own link is not slow.** The tests of K29 and K86 send requests of 32 MiB over links of 80 Mbit/s and 1 Gbit/s with a queue of 20 ms. That load
+is too low to raise the limits, and both primaries were marked. Findings below 50 ms now do not count while a node serves mainly bulk requests or sends a copy.
+A real delay of that size is then found only afterwards.
+
 ## A slow backup
 
 Commits do not wait for it. Reads did: a primary asked the backup that had confirmed last, and the other only after 10 to 20 ms. With 1 ms of delay

@@ -8,6 +8,7 @@ namespace {
 // The mean time between samples under load. It doubles with each sample that finds the shard idle.
 constexpr Duration kMinSampleInterval = 10ms;
 constexpr Duration kMaxSampleInterval = 100ms;
+constexpr uint64_t kUsualRequestBytes = 32 * kKiB;
 
 }  // namespace
 
@@ -38,6 +39,12 @@ proto::LatencyReport LatencySampler::TakeReport() {
       kRequestOverheadCost *
           (counters.log_latency.GetTotalCount() + counters.read_latency.GetTotalCount());
   report_.set_work_cost(work_cost - std::exchange(reported_work_cost_, work_cost));
+  const uint64_t request_count =
+      counters.small_write_latency.GetTotalCount() + counters.read_latency.GetTotalCount();
+  const auto bulk_bytes = static_cast<int64_t>(counters.written_bytes + counters.read_bytes -
+                                               kUsualRequestBytes * request_count);
+  report_.set_bulk_bytes(
+      std::max<int64_t>(bulk_bytes - std::exchange(reported_bulk_bytes_, bulk_bytes), 0));
   return std::exchange(report_, {});
 }
 

@@ -36,7 +36,9 @@ class LatencySampler {
   absl::btree_map<NodeId, Peer> peers_;
   NodeId last_probed_node_;
   proto::LatencyReport report_;
-  uint64_t reported_work_cost_ = 0;  // Cumulative.
+  // The cumulative values at the previous report.
+  uint64_t reported_work_cost_ = 0;
+  int64_t reported_bulk_bytes_ = 0;
   TaskGroup probes_;
   Task<> sampler_;
 };

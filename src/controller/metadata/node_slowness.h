@@ -19,12 +19,14 @@ struct LatencySamples {
     disk.AddCounts(report.disk_counts());
     scheduling.AddCounts(report.scheduling_counts());
     work_cost += report.work_cost();
+    bulk_bytes += report.bulk_bytes();
   }
 
   absl::btree_map<NodeId, LatencyHistogram> round_trips;
   LatencyHistogram disk;
   LatencyHistogram scheduling;
   uint64_t work_cost = 0;
+  uint64_t bulk_bytes = 0;
 };
 
 enum class SlownessCause : uint8_t { kDisk, kNetwork, kCpu };

@@ -18,6 +18,10 @@ constexpr float kMinFindingWeight = 0.25F;
 // This many changes of primary in one period explain a lack of CPU time for a while.
 constexpr int64_t kBulkHandoverCount = 32;
 constexpr Duration kBulkHandoverDuration = 4s;
+// A primary's bulk transfers fill the queue of its link, as they would that of any other primary.
+constexpr uint64_t kMinBulkTransferBytes = 4 * kMiB;
+constexpr Duration kBulkTransferDuration = 8s;
+constexpr Duration kMaxLinkQueueDelay = 50ms;
 // The score decays by this much in each period, and faster if the other nodes have findings too.
 constexpr float kMinScoreDecay = 0.1F;
 constexpr float kMaxScoreDecay = 0.9F;
@@ -62,6 +66,7 @@ void SlowNodeDetector::EvaluatePeriod(Instant now) {
       finding = {SlownessCause::kNetwork, *excess};
     }
     AttributeToCpu(node.latency_samples.scheduling, histories_[index], finding);
+    DiscountBulkWork(node, histories_[index], finding, now);
     node.latency_samples = {};
     const float own_rate = shows_noise(&node) ? histories_[index].finding_rate : 0;
     UpdateNode(node, histories_[index], finding, (rate_sum - own_rate) / other_count, now);
@@ -116,18 +121,30 @@ void SlowNodeDetector::AttributeToCpu(const LatencyHistogram& scheduling, NodeHi
   }
 }
 
-void SlowNodeDetector::UpdateNode(NodeState& node, NodeHistory& history,
-                                  std::optional<Finding> finding, float noise_rate, Instant now) {
-  const int64_t primary_count = node.usage.primary_count;
-  if (std::abs(primary_count - std::exchange(history.primary_count, primary_count)) >=
+void SlowNodeDetector::DiscountBulkWork(const NodeState& node, NodeHistory& history,
+                                        std::optional<Finding>& finding, Instant now) {
+  const PlannedUsage& usage = node.usage;
+  if (std::abs(usage.primary_count - std::exchange(history.primary_count, usage.primary_count)) >=
       kBulkHandoverCount) {
     history.bulk_handovers_at = now;
   }
+  if (node.latency_samples.bulk_bytes >= kMinBulkTransferBytes ||
+      usage.outgoing_copy_cost >= kCopySlotCost) {
+    history.bulk_transfer_at = now;
+  }
+  if (!finding || node.is_slow || finding->cause == SlownessCause::kDisk) return;
+  if ((finding->cause == SlownessCause::kCpu &&
+       now < history.bulk_handovers_at + kBulkHandoverDuration) ||
+      (finding->excess.GetThreshold() < kMaxLinkQueueDelay &&
+       now < history.bulk_transfer_at + kBulkTransferDuration)) {
+    finding.reset();
+  }
+}
+
+void SlowNodeDetector::UpdateNode(NodeState& node, NodeHistory& history,
+                                  const std::optional<Finding>& finding, float noise_rate,
+                                  Instant now) {
   if (!node.is_slow) {
-    if (finding && finding->cause == SlownessCause::kCpu &&
-        now < history.bulk_handovers_at + kBulkHandoverDuration) {
-      finding.reset();
-    }
     history.finding_rate += kFindingRateDecay * ((finding ? 1.0F : 0.0F) - history.finding_rate);
   }
   if (!finding || finding->excess.share < kDecisiveShare) {

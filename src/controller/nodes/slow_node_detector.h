@@ -32,6 +32,7 @@ class SlowNodeDetector {
     Duration hold_time{};
     int64_t primary_count = 0;  // In the previous period.
     Instant bulk_handovers_at = Instant::min();
+    Instant bulk_transfer_at = Instant::min();
   };
 
   std::vector<NodeLatencies> CollectRoundTrips() const;
@@ -39,8 +40,11 @@ class SlowNodeDetector {
   // Changes the cause of `finding` if `scheduling` explains it.
   static void AttributeToCpu(const LatencyHistogram& scheduling, NodeHistory& history,
                              std::optional<Finding>& finding);
+  // Clears `finding` if the node's own handovers or bulk transfers explain it.
+  static void DiscountBulkWork(const NodeState& node, NodeHistory& history,
+                               std::optional<Finding>& finding, Instant now);
   // `noise_rate` is the mean `finding_rate` of the other nodes.
-  void UpdateNode(NodeState& node, NodeHistory& history, std::optional<Finding> finding,
+  void UpdateNode(NodeState& node, NodeHistory& history, const std::optional<Finding>& finding,
                   float noise_rate, Instant now);
   void MarkSlow(NodeState& node, NodeHistory& history, Instant now);
 
