@@ -35,6 +35,8 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [group-commit](group-commit.md) | How large a batch is, and how many are in progress |
 | [store-checkpoint-pacing](store-checkpoint-pacing.md) | How fast checkpoints run (partly replaced by the disk scheduler) |
 | [disk-scheduler](disk-scheduler.md) | Why all background I/O shares one queue |
+| [background-limit](background-limit.md) | How the latency of commits bounds background I/O |
+| [bulk-write-once](bulk-write-once.md) | Why bulk data is still written twice |
 | [disk-submission](disk-submission.md) | How disk I/O is submitted to io_uring |
 | [disk-faults](disk-faults.md) | How faults are found that no write reveals |
 | [several-disks](several-disks.md) | Why each disk is a node |

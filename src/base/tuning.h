@@ -135,7 +135,7 @@ inline constexpr Duration kCongestedLaneDelay = 120ms;
 
 // This many background operations may always be in flight, so that one slow one blocks no other.
 inline constexpr uint64_t kMinDiskQueueDepth = 2;
-// While checkpoints are not paced, background operations may queue for this much longer.
+// Unless the BackgroundLimit is lower, background operations may queue for this much longer.
 inline constexpr Duration kUnpacedDiskQueueDelay = 10ms;
 // While checkpoints are overdue, foreground log writes beyond this many bytes in progress wait in
 // the disk's queue, with this weight. One volume's pages stay below it. A checkpoint costs about
