@@ -12,9 +12,14 @@ namespace {
 constexpr float kSlowScore = 2.5F;
 constexpr float kConfirmationScore = 1.5F;
 constexpr float kMaxScore = 3;
-// A finding below both this latency and kDecisiveShare weighs less, since a busy host causes those.
+// A finding weighs less if it is below both this latency and kDecisiveShare.
 constexpr Duration kFullWeightLatency = 8ms;
 constexpr float kMinFindingWeight = 0.25F;
+// A lack of CPU time is a node's own if it delays this many times the usual share of samples.
+// Probes underestimate it, because the scheduler preempts a thread mainly during its longer work.
+constexpr float kOwnLatenessFactor = 16;
+constexpr float kMinOwnLatenessWeight = 0.7F;
+constexpr size_t kLateBucketIndex = LatencyHistogram::GetBucketIndex(1024us);
 // This many changes of primary in one period explain a lack of CPU time for a while.
 constexpr int64_t kBulkHandoverCount = 32;
 constexpr Duration kBulkHandoverDuration = 4s;
@@ -37,6 +42,15 @@ constexpr Duration kMinHoldTime = 30s;
 constexpr Duration kMaxHoldTime = 64min;
 constexpr Duration kRelapsePeriod = 10min;
 
+float ComputeFindingWeight(SlownessCause cause, LatencyExcess excess, float usual_late_share) {
+  float weight = std::chrono::duration<float>(excess.GetThreshold()) / kFullWeightLatency;
+  if (cause == SlownessCause::kCpu) {
+    const bool is_own = excess.share >= kOwnLatenessFactor * usual_late_share;
+    weight = is_own ? std::max(weight, kMinOwnLatenessWeight) : 0;
+  }
+  return std::clamp(std::max(weight, excess.share / kDecisiveShare), kMinFindingWeight, 1.0F);
+}
+
 Duration GetHoldTime(const NodeState& node, Duration hold_time) {
   // A restart may be a repair.
   if (node.registered_at > node.slowness.confirmed_at) return kMinHoldTime;
@@ -56,7 +70,12 @@ void SlowNodeDetector::EvaluatePeriod(Instant now) {
   float rate_sum = 0;
   for (size_t index = 0; index < nodes.size(); ++index) {
     if (shows_noise(nodes[index])) rate_sum += histories_[index].finding_rate;
+    const LatencyHistogram& scheduling = nodes[index]->latency_samples.scheduling;
+    LatencyHistogram& shares = histories_[index].scheduling_shares;
+    shares.AddCounts(shares, -kShareDecay);
+    shares.AddCounts(scheduling, 1 / std::max(scheduling.CountSamples(), 1.0F));
   }
+  const float usual_late_share = ComputeUsualLateShare();
   for (size_t index = 0; index < nodes.size(); ++index) {
     NodeState& node = *nodes[index];
     std::optional<Finding> finding;
@@ -65,8 +84,11 @@ void SlowNodeDetector::EvaluatePeriod(Instant now) {
         excess && (!finding || excess->GetCostUs() > finding->excess.GetCostUs())) {
       finding = {SlownessCause::kNetwork, *excess};
     }
-    AttributeToCpu(node.latency_samples.scheduling, histories_[index], finding);
+    AttributeToCpu(histories_[index], finding);
     DiscountBulkWork(node, histories_[index], finding, now);
+    if (finding) {
+      finding->weight = ComputeFindingWeight(finding->cause, finding->excess, usual_late_share);
+    }
     node.latency_samples = {};
     const float own_rate = shows_noise(&node) ? histories_[index].finding_rate : 0;
     UpdateNode(node, histories_[index], finding, (rate_sum - own_rate) / other_count, now);
@@ -107,11 +129,20 @@ std::vector<NodeLatencies> SlowNodeDetector::CollectDiskLatencies() const {
   return latencies;
 }
 
+float SlowNodeDetector::ComputeUsualLateShare() const {
+  std::vector<float> shares;
+  for (size_t index = 0; index < histories_.size(); ++index) {
+    if (state_.GetNodes()[index]->latency_samples.scheduling.IsEmpty()) continue;
+    shares.push_back(histories_[index].scheduling_shares.GetShare(kLateBucketIndex));
+  }
+  if (shares.empty()) return 0;
+  const auto usual = shares.begin() + (std::ssize(shares) - 1) * 2 / 3;
+  std::ranges::nth_element(shares, usual);
+  return *usual;
+}
+
 // A thread that does not run delays both its round trips and its disk's completions.
-void SlowNodeDetector::AttributeToCpu(const LatencyHistogram& scheduling, NodeHistory& history,
-                                      std::optional<Finding>& finding) {
-  history.scheduling_shares.AddCounts(history.scheduling_shares, -kShareDecay);
-  history.scheduling_shares.AddCounts(scheduling, 1 / std::max(scheduling.CountSamples(), 1.0F));
+void SlowNodeDetector::AttributeToCpu(NodeHistory& history, std::optional<Finding>& finding) {
   history.excess_share *= 1 - kShareDecay;
   if (!finding) return;
   history.excess_share += finding->excess.share;
@@ -157,11 +188,7 @@ void SlowNodeDetector::UpdateNode(NodeState& node, NodeHistory& history,
                   DescribeSlowness({finding->cause, finding->excess}), history.score, noise_rate);
     slowness.cause = finding->cause;
     slowness.excess = finding->excess;
-    const float weight = std::clamp(
-        std::max(finding->excess.share / kDecisiveShare,
-                 std::chrono::duration<float>(finding->excess.GetThreshold()) / kFullWeightLatency),
-        kMinFindingWeight, 1.0F);
-    history.score = std::min(history.score + weight, kMaxScore);
+    history.score = std::min(history.score + finding->weight, kMaxScore);
     if (!node.is_slow && history.score >= kSlowScore) MarkSlow(node, history, now);
     if (node.is_slow && history.score >= kConfirmationScore) slowness.confirmed_at = now;
   }

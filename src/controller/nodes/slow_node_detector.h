@@ -20,12 +20,12 @@ class SlowNodeDetector {
   struct Finding {
     SlownessCause cause;
     LatencyExcess excess;
+    float weight = 1;  // What it adds to the score.
   };
 
   struct NodeHistory {
-    float score = 0;  // Rises with each Finding, and decays.
-    // The recent share of periods with a Finding. Until that is known, the cluster may be noisy.
-    float finding_rate = 0.05F;
+    float score = 0;         // Rises with each Finding, and decays.
+    float finding_rate = 0;  // The recent share of periods with a Finding.
     // Decaying sums of each period's shares. A stall and its peers' reports may be a period apart.
     LatencyHistogram scheduling_shares;
     float excess_share = 0;
@@ -37,9 +37,10 @@ class SlowNodeDetector {
 
   std::vector<NodeLatencies> CollectRoundTrips() const;
   std::vector<NodeLatencies> CollectDiskLatencies() const;
-  // Changes the cause of `finding` if `scheduling` explains it.
-  static void AttributeToCpu(const LatencyHistogram& scheduling, NodeHistory& history,
-                             std::optional<Finding>& finding);
+  // Returns the recent share of late timers that two thirds of the nodes do not exceed.
+  float ComputeUsualLateShare() const;
+  // Changes the cause of `finding` if late timers explain it.
+  static void AttributeToCpu(NodeHistory& history, std::optional<Finding>& finding);
   // Clears `finding` if the node's own handovers or bulk transfers explain it.
   static void DiscountBulkWork(const NodeState& node, NodeHistory& history,
                                std::optional<Finding>& finding, Instant now);
