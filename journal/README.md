@@ -20,6 +20,7 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [forced-recovery](forced-recovery.md) | How a chunk continues from a single replica |
 | [unusable-primary](unusable-primary.md) | What happens when only a client cannot reach the primary |
 | [direct-acknowledgment](direct-acknowledgment.md) | Why backups do not answer the client directly (not adopted) |
+| [deferred-third-replica](deferred-third-replica.md) | Why all three replicas write at once (a deferral was not adopted) |
 | [rolling-restart](rolling-restart.md) | How a restart avoids stalling writes |
 
 ## Store
@@ -75,6 +76,7 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [event-loop-waiting](event-loop-waiting.md) | When an event loop spins, and when it sleeps |
 | [polling-cores](polling-cores.md) | How the cores in use follow the load |
 | [network-threads](network-threads.md) | When connections move to other threads |
+| [shard-path](shard-path.md) | What limits one shard, and why several are no better |
 | [name-lookups](name-lookups.md) | Why no name lookup blocks |
 | [tls-cost](tls-cost.md) | What TLS costs, and how that was lowered |
 | [revocation](revocation.md) | How revocations are kept and enforced |

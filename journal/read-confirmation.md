@@ -51,3 +51,10 @@ inferred.
 
 Option 1. Option 3 stays as a switch for clusters whose round trip is much longer than a disk read. Option 2
 would give those clusters the same gain safely, and is the design to restore if they matter.
+
+## Confirmations that travel with appends
+
+With two reads for each write, confirmations were over a third of a server's messages. While a peer gets more than 5,000 foreground appends a second,
+its confirmations now wait for the next one, for at most 250 µs, and their answers share a packet too. In the database mix at 24,000 writes/s on the
+reference profile, in three alternating runs of 2 s on 32 cores, the servers sent 6.5 packets for each write instead of 7.2. The commit p99 was 41, 60 and 344 ms against 51, 85 and 178,
+and the median read 1.5 ms against 1.2, so no effect on latency was resolved. Lower rates are unaffected, and so is a machine that spreads its appends over many peers.
