@@ -48,7 +48,7 @@ def rejoin_node(cluster: CleatCluster, name: str) -> None:
 
 
 def rebuild_replicas(cluster: CleatCluster, name: str) -> None:
-    cluster.query_json("node", "remove", name, "--no-wait")
+    cluster.query_json("node", "drain", name, "--no-wait")  # It ends the `rebuild_delay`.
     cluster.wait_until_healthy()
 
 
