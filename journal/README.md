@@ -22,6 +22,8 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [direct-acknowledgment](direct-acknowledgment.md) | Why backups do not answer the client directly (not adopted) |
 | [deferred-third-replica](deferred-third-replica.md) | Why all three replicas write at once (a deferral was not adopted) |
 | [rolling-restart](rolling-restart.md) | How a restart avoids stalling writes |
+| [direct-handover](direct-handover.md) | How a handover keeps etcd out of its stall, and why a stop waits |
+| [link-sharing](link-sharing.md) | How copies and floods leave commits their latency on a full link |
 
 ## Store
 

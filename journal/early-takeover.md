@@ -104,3 +104,29 @@ carry. A leader that was elected after the exit has not seen it, and waits for t
 
 On a machine with a load average above 100, the watcher and the new epoch wait for a core like everything else, and the
 outside check saw 0.6 to 1.8 s.
+
+## A pause in 0.25 s
+
+The support of 500 ms was the whole stall. A shorter one for everybody would depose primaries on a busy host, and cost an idle fleet four times the pings.
+So each ping now names its duration, and asks for 200 ms only after 1 s in which both machines logged writes and every echo was prompt. An echo that is 100 to 500 ms old
+restores the long support for 60 s. A longer gap does not count, because the long support would not have outlasted it either. The lowest bit of the send time
+tells the holder which duration an echo answers, so nothing is stored for each ping, and a peer of 0.2.0 simply keeps 500 ms.
+
+A paused primary stalled the mix at 6,000 writes/s for 223 ms (`bench/tail.py --chunkservers 4 --disturbances pause`, one run, on a busy machine), and for 197 ms in the simulator.
+The cost: the first silence of 200 to 500 ms on a network that had been steady now causes a failover. The pings of a busy node with 24 peers were not measured.
+
+## Where a kill's time goes
+
+Wrong guess: that the watcher reports at once. The report came 49 ms after `SIGKILL`, and a profile showed 29 ms in `exit_mmap`: the kernel frees the memory before it closes the pipe.
+A second child that shares the address space now keeps it alive until the pipe has closed. A robust futex would wake the watcher as early, but proves the end of only one thread.
+
+| Stage, with 134 primaries on a busy machine | Three runs, ms |
+| --- | --- |
+| Until the exit report | 13, 11, 13 |
+| etcd stores the grants | 21, 18, 25 |
+| Heartbeat, and recovery of all chunks | 11, 12, 11 |
+
+On an idle machine, `bench/tail.py --duration-s 3 --disturbances kill` gave a longest stall of 73, 61 and 61 ms at 4224241c, and 40, 33 and 39 ms at e6d01bd0, alternating. That includes
+the [route announcements](direct-handover.md), whose own gain was not measured. It misses the target of 30 ms, and is at 6,000 writes/s, not at the peak.
+
+Transactions of 24 grants instead of 126 gave 41, 42, 55 and 37 ms, against 74, 51, 52, 49 and 43, on a busy machine. The ranges overlap, so that was not adopted.
