@@ -22,10 +22,11 @@ struct Semaphore::State : std::enable_shared_from_this<State> {
       const Waiter waiter = std::move(waiters.front());
       waiters.pop_front();
       available -= waiter.units;
-      waiter.promise.Set(Permit(this, [state = shared_from_this(), units = waiter.units](void*) {
+      auto release = [state = shared_from_this(), units = waiter.units](void*) {
         state->available += units;
         state->GrantPermits();
-      }));
+      };
+      waiter.promise.Set(Permit(this, std::move(release), FreeListAllocator<char>()));
     }
     granting = false;
   }

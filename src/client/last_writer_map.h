@@ -1,12 +1,11 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <cstdint>
 
 #include "base/byte_range.h"
-#include "base/free_list.h"
+#include "base/pooled_containers.h"
 
 namespace cleat {
 
@@ -30,10 +29,7 @@ class LastWriterMap {
     uint64_t write;
   };
 
-  // By end offset. They do not overlap.
-  absl::btree_map<uint64_t, Segment, std::less<uint64_t>,
-                  FreeListAllocator<std::pair<const uint64_t, Segment>>>
-      segments_;
+  PooledMap<uint64_t, Segment> segments_;  // By end offset. They do not overlap.
 };
 
 }  // namespace cleat

@@ -1,12 +1,11 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <array>
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "base/pooled_containers.h"
 #include "base/tuning.h"
 #include "base/wait_times.h"
 #include "client/burst_detector.h"
@@ -69,8 +68,7 @@ class PrimaryCaller {
   friend class PrimaryCall;
 
   // In the order of StartCall.
-  using CallMap = absl::btree_map<uint64_t, PrimaryCall*, std::less<uint64_t>,
-                                  FreeListAllocator<std::pair<const uint64_t, PrimaryCall*>>>;
+  using CallMap = PooledMap<uint64_t, PrimaryCall*>;
 
   // The calls of one RequestShape::GetFlowIndex that are not on the foreground lane.
   struct Flow {

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/free_list.h"
 
 namespace cleat {
 
@@ -53,21 +54,27 @@ class FairQueue {
   void Charge(int64_t cost) { ring_.front()->second.credit -= cost; }
 
  private:
+  template <typename T>
+  using Deque = std::deque<T, FreeListAllocator<T>>;
+
   struct Flow {
     int64_t quantum = 0;
     int64_t credit = 0;
-    std::deque<Item> items;
+    Deque<Item> items;
   };
 
-  std::deque<Item>& GetItems(Key key, int64_t quantum) {
-    const auto [entry, is_new] = flows_.try_emplace(key, Flow{quantum, quantum});
+  Deque<Item>& GetItems(Key key, int64_t quantum) {
+    const auto [entry, is_new] = flows_.try_emplace(key, quantum, quantum);
     if (is_new) ring_.push_back(&*entry);
     ++item_count_;
     return entry->second.items;
   }
 
-  absl::node_hash_map<Key, Flow> flows_;          // Never iterated.
-  std::deque<std::pair<const Key, Flow>*> ring_;  // The first flow has the turn.
+  // Never iterated.
+  absl::node_hash_map<Key, Flow, absl::Hash<Key>, std::equal_to<Key>,
+                      FreeListAllocator<std::pair<const Key, Flow>>>
+      flows_;
+  Deque<std::pair<const Key, Flow>*> ring_;  // The first flow has the turn.
   size_t item_count_ = 0;
 };
 
