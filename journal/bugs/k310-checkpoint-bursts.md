@@ -6,4 +6,4 @@
 
 **Fix and cost.** See [background-limit.md](../background-limit.md).
 
-**Test.** `CommitLatencyTest` in `store_test`.
+**Test.** `CommitLatencyTest` in `store_test`. Without the fix, its commits take up to 17 ms, against a bound of 0.75.
