@@ -26,10 +26,10 @@ struct FreeListAllocator {
   template <typename Other>
   explicit FreeListAllocator(const FreeListAllocator<Other>&) {}
 
-  // NOLINTBEGIN(readability-identifier-naming): the standard's allocator requirements.
+  // NOLINTBEGIN(readability-identifier-naming,bugprone-*): standard names, and T may be a pointer.
   T* allocate(size_t count) { return static_cast<T*>(AllocateFromFreeList(count * sizeof(T))); }
   void deallocate(T* block, size_t count) { ReturnToFreeList(block, count * sizeof(T)); }
-  // NOLINTEND(readability-identifier-naming)
+  // NOLINTEND(readability-identifier-naming,bugprone-*)
   bool operator==(const FreeListAllocator&) const = default;
 };
 
