@@ -137,4 +137,4 @@ def test_suite_measures_commits_through_each_front_end(directory: Path) -> None:
     values = json.loads((directory / "results.json").read_text())["values"]
     p50_values = [systems["Cleat"][0] for key, systems in values.items() if "commit p50" in key]
     # Four network legs and a disk write are injected.
-    assert len(p50_values) == 4 and min(p50_values) > 0.15
+    assert len(p50_values) == 5 and min(p50_values) > 0.15

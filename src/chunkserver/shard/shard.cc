@@ -302,7 +302,7 @@ class Shard final : public ShardControl {
 
   template <typename Request, typename Body, typename Handler>
   void RouteToReplica(Method<Request, Body> method, Handler handler) {
-    context_.rpc.Serve(method, [this, handler](Packet<Request> request, Responder responder) {
+    context_.rpc.Serve(method, [this, handler](Packet<Request>&& request, Responder responder) {
       const ReplicaAddress address = GetAddress(request.body);
       if (Chunk* chunk = FindReplica(address)) {
         (chunk->*handler)(std::move(request), std::move(responder));

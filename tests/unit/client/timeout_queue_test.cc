@@ -11,6 +11,7 @@ TEST_F(TimeoutQueueTest, EachRequestExpiresAtItsOwnDeadline) {
   const std::array<Duration, 5> timeouts = {300ms, 100ms, 400ms, 400ms, 250ms};
   const Duration start_time = simulation.GetTime();
   std::vector<Task<Status>> tasks;
+  tasks.reserve(timeouts.size());
   for (const Duration timeout : timeouts) tasks.push_back(Write({tasks.size() + 1, 1}, timeout));
   DeliverMessages();
   Answer(1);
