@@ -1,8 +1,8 @@
 # The shard's request path, and more than one core
 
 **Choice: one shard for each disk, with network threads, whose writes pass its reads when it is saturated.** Independent shards lose in the
-database mix, because one chunk has a sixth of all writes. **The target of 1 ms at 24,000 writes/s is missed**: the rate is held, but
-the shard's thread is then over 90% busy.
+database mix, because one chunk has a sixth of all writes. **The target of 1 ms at 24,000 writes/s is missed**: the commit p99 is 7 to 37 ms, and
+the shard's thread is over 90% busy. It falls behind when the host takes a tenth of the CPU time.
 
 ## Problem
 
@@ -10,7 +10,7 @@ In the mix on the reference profile, one shard saturated at about 12,000 writes/
 Each server then logs 400 MB/s, answers 16,000 reads/s, and sends and receives about 170,000 messages a second.
 
 Unless stated otherwise, figures are from `bench/compare.py` on an otherwise idle AMD VM of 32 cores, in alternating runs of 2 s. Such runs rank designs, and are too short to publish.
-The host took up to 4% of the CPU time in the series below. A first series, in which it took 15%, was discarded.
+The host took up to 4% of the CPU time in the series below, and up to 9% in the last ones. A first series, in which it took 15%, was discarded.
 
 ## One shard or several
 
@@ -75,11 +75,32 @@ An uncommitted patch logged each message of a foreground write when it was queue
 At 6,000/s the tail is large commits and the network legs, not the shard. A commit also waits for its predecessor, so a p99 of 0.5 ms needs a median
 near the floor of 226 µs ([small-write-tail.md](small-write-tail.md)). At 24,000/s it is the shard: a page burst of the busiest volume adds half to the writes for a fifth of the time.
 
+## Result
+
+Commit b30dcea0, with the trace patch. Commit p99 in ms, in runs of 2 to 4 s.
+
+| | 6,000/s | 18,000/s | 24,000/s | Peak, thousands/s | Resident MiB |
+| --- | --- | --- | --- | --- | --- |
+| **Default** | 0.94, 1.4, 2.8 | 4.5, 4.8, 5.5 | 6.7, 8.3, 9.4, 12, 25, 2,567; alone 15, 37 | 44, 45, 48 | 442 to 574 |
+| Heap in huge pages | 0.91, 1.2, 1.2 | 3.0, 3.7, 5.0 | 6.1, 8.4, 40, 47, 688, 1,938 | 45, 45, 47 | 623 to 642 |
+
+At 24,000/s, the default's reads had a p99 of 53 to 242 ms and its page writes 122 to 1,191, in the runs that held the rate. A write at the p99 now waits 1.1 ms for shards instead of 3.9,
+and 3.0 ms in the network legs. One network thread was 90% busy beside others at 45 to 63%.
+
+Another cluster compared the scheduling rules while the host took 9%, so that no variant held 24,000/s:
+
+| | p99 at 18,000/s | p50; p99 at 24,000/s | Completed |
+| --- | --- | --- | --- |
+| Reads in order of arrival with writes | 8.0, 11, 25 | 16; 1,023, 1,351, 2,097 | 18,600/s |
+| **Reads in slices** | 7.0, 8.5, 77 | 7.5; 1,049, 1,124, 2,097 | 20,000/s |
+| And slices wait through 10 ms of writes instead of 1 | 6.3, 9.2, 9.5 | 2.0; 312, 327, 990 | 22,000/s |
+
 ## Not done
 
 | Option | Evidence |
 | --- | --- |
-| Huge pages for the heap | The thread was 57% busy instead of 62% at 14,000/s on the busy VM. One series at 24,000/s had a p99 of 6, 14 and 22 ms. The memory is never returned, and [a first touch stalls the shard](polling-cores.md) |
+| Huge pages for the heap | The thread was 57% busy instead of 62% at 14,000/s on the busy VM. One series at 24,000/s had a p99 of 6, 14 and 22 ms, but the alternating runs above resolved no gain. The memory is never returned, and [a first touch stalls the shard](polling-cores.md) |
+| The longer lead of writes over slices | The last row above. It has not been through the load sweep, nor measured on a quiet host |
 | One confirmation message for several chunks | Without any confirmation (`read_on_lease_alone`), the p99 at 24,000/s was 11, 13 and 23 ms. A batch would save an estimated 4% of the thread, and needs a negotiation with 0.2.0 |
 | Prefetching a payload before its checksum | 16 KiB from memory took 2.3 µs instead of 3.1 with the SSE4.2 code, and 1.7 instead of 2.0 with AVX-512. That is about 2% of the thread |
 | Encoding and verifying small payloads on the network threads | Not built. It is the largest part left, about a quarter of the thread, and would also keep payloads out of its cache |
