@@ -19,7 +19,7 @@ Task<Status> VolumeWriter::Issue(ByteRange range, Buffer data, WriteOptions opti
   }
   const Instant now = router_.GetClock().Now();
   Request& request =
-      requests_.try_emplace(request_id, range, std::move(data), options, now).first->second;
+      requests_.emplace(request_id, Request{range, std::move(data), options, now}).first->second;
   Task<Status> result = AddWaiter(request_id, request, now, timeout);
   if (std::ranges::all_of(SplitIntoParts(range), [&](const ChunkPart& part) {
         return !queue_.HasRequests(part.chunk_index) && HasRoom(request, part.chunk_index);
