@@ -114,6 +114,7 @@ std::vector<SlowFault> ListSlowFaults() {
          test.DelayLink("node0", {.outlier_probability = 0.02, .outlier = {200ms, 210ms}});
        }},
       {"CpuQuota", "cpu", [](SlowNodeTest& test) { test.StartPauses("node0", 20ms, 100ms); }},
+      {"SharedCore", "cpu", [](SlowNodeTest& test) { test.StartPauses("node0", 4ms, 20ms); }, 8s},
       {"RarePauses", "cpu", [](SlowNodeTest& test) { test.StartPauses("node0", 150ms, 3s); }, 30s},
   };
 }
