@@ -89,6 +89,20 @@ What remains is about 2 s of reading and 2 s of building, one after the other. B
 too, would overlap them and shorten a failover as much. It needs every deletion and restore to be applied from a watch,
 and was not built.
 
+## Creating 4,000 volumes
+
+Each creation changes the next volume ID in the cluster's record, so each took a transaction of its own, one after another. The holder of that lock
+now stores up to 64 waiting volumes together. Reserving IDs in advance was rejected, because an ID below the next one without a volume means "deleted".
+
+32 clients with open connections created 80,000 chunks on 600 stubs, in alternating runs at a load average of about 60:
+
+| | Time | Transactions |
+| --- | --- | --- |
+| Before (e086c5d) | 26.3, 25.2, 26.2 s | 4,204 |
+| After | 11.0, 12.9, 14.6 s | 1,069 to 1,193 |
+
+`bench/control_plane.py`, which starts one command for each volume, stayed at 40 s on that machine.
+
 ## Real chunkservers
 
 120 chunkservers on 12 racks with TLS and 16,384 chunks, on the same busy machine:

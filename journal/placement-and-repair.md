@@ -78,7 +78,7 @@ third nodes before the returning one counted as stable. Each of those then moved
 | Change, each added to the previous | Handovers, one run each on a busy machine |
 | --- | --- |
 | Moves go from above the mean to below it first | Over 12,700: the mean did not include the returning node yet |
-| A node keeps its primaries while a peer is expected back | One for each primary that the node regained, and none between other nodes, in the 4,058 that were observed |
+| A node keeps its primaries while a peer is expected back | 8,490, after which balancing stopped |
 
 The balancer also requested handovers far faster than nodes with 27,000 replicas finished them, so it now keeps at most 256 in progress.
 

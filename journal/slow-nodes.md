@@ -40,6 +40,9 @@ Four healthy clusters ran beside builds, on 20 cores with a load average of 35 t
 All 44 findings of the mix in the second run were at 1 to 4 ms, and covered at most a quarter of the samples. A weight by the added mean
 latency was tried first: it took 6 s for a node that pauses for 20 of each 100 ms.
 
+A fixed prior for the noise then let four findings in a row mark a node on a simulated busy host, and delayed real detections. A lack of CPU time is now weighed against the
+late timers of the other nodes, which are known from the first second. With that, none of 40 simulated runs and none of the four clusters (80 s) marked a node.
+
 **Handovers made nodes slow, which caused more handovers.** At 27,000 replicas a node, the target of the balancer stalled often enough to be marked, and lost
 its primaries again. A second node followed. So a lack of CPU time no longer counts just after many primaries have moved.
 
@@ -52,3 +55,29 @@ A real delay of that size is then found only afterwards.
 Commits do not wait for it. Reads did: a primary asked the backup that had confirmed last, and the other only after 10 to 20 ms. With 1 ms of delay
 each way, the simulator's p99 stayed at 2.2 to 2.3 ms after the primaries had moved. A primary now switches if the other backup's probes take less than half
 as long, and that p99 is under 1 ms. Asking both always would double the messages of each read.
+
+## Results
+
+`bench/tail.py --duration-s 20`: nine chunkservers, reference profile, 6,000 writes/s, an idle 32-core machine with about 19 cores in use. One run each, before
+direct handovers and before the last change of the weights. Latencies are in ms, and of commits unless stated. The last five columns begin 5 s after the fault.
+
+| Fault | First 5 s: p99; read p99 | Usual p99 after | p99 | p99.9 | Worst volume's p99 | Longest stall | Read p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| None | | | 0.82 | 1.3 | 1.0 | 48 | 0.49 |
+| Disk, 2 ms | 1.8; 2.3 | 0 s | 0.95 | 3.5 | 2.9 | 14 | 0.50 |
+| Disk, 20 ms | 0.71; 20 | 0 s | 0.72 | 1.2 | 0.84 | 13 | 0.36 |
+| Disk, 200 ms | 1.0; 466 | 0 s | 0.80 | 1.4 | 0.98 | 19 | 0.42 |
+| Delay, 2 ms | 8.9; 4.3 | 3.5 s | 0.88 | 1.5 | 1.0 | 15 | 0.45 |
+| Delay, 50 ms | 2,600; 101 | 3.5 s | 0.82 | 1.2 | 0.95 | 18 | 0.41 |
+| Loss, 2% | 171; 122 | **5.5 s** | 0.81 | **127** | **20** | 183 | 0.44 |
+| Pauses, 20 of each 100 ms | 19; 13 | 4.5 s | 0.71 | 0.98 | 0.80 | 12 | 0.37 |
+| One core, shared with two busy processes | 3.1; 1.6 | **Not found** | **3.6** | 5.9 | 4.9 | 15 | 1.8 |
+
+A slow disk delays only a primary's reads, since its two backups commit without it.
+
+**The shared core is a miss (K410).** Only 3 to 6% of that node's probes take over 1 ms, which is also what a busy host does to healthy nodes. The probable reason is that the
+scheduler runs a waking thread at once, and preempts it during longer work. With the present weights, three runs on a busy machine found it once, after 12 s.
+The next thing to try is the thread's wait in the run queue, from `/proc/thread-self/schedstat`, which needs no sampling.
+
+With stubs that send such reports, the leader used 4.7% of a core at 600 nodes and 80,000 chunks, against 3.0% without reports. At 1,000 nodes and
+1,000,000 chunks it used 7.0% (`bench/control_plane.py`, one run each on a busy machine). The probes' cost on a chunkserver was not measured.

@@ -20,3 +20,6 @@ must now pass, and K35 is no longer a known issue.
 **Cost.** A writer whose connection has under 64 KiB/s causes two handovers of a chunk in 5 minutes, and repeats some transfers.
 
 **Tests.** `ProgressTest.WriteThatBarelyAdvancesIsReportedAndContinues`, `LossyPrimaryTest` and `test_node_that_loses_large_packets_stalls_chunks`.
+
+**Later.** One run at 30% waited for 18.5 s on a busy machine. The [detection of slow nodes](../slow-nodes.md) was added after that, and counts probes that time out. All four
+variants then passed in three runs each, which does not prove a bound.
