@@ -19,6 +19,8 @@ the disk's queue after 250 ms changed nothing, because they never waited there.
 **Cost.** A primary that another member could replace with less delay may keep its epoch for up to 13 s instead of 3.
 
 **With 32 MiB.** Seed 31772 of commit 1d2cdb5 exceeds the bound too. The slow follower fetched its one missing record at once, but had not started the epoch 3 s later, so the primary
-released it. Writes resumed after 5.4 s, within that seed's lease + 5 s of 7 s. The wait inside the store was not traced.
+released it. Writes resumed after 5.4 s, within that seed's lease + 5 s of 7 s.
+A trace at e086c5d shows the follower reporting a copy right after that fetch, and sending no `kBeginCopy` in the next 1.9 s. By the code, its log had no room for the record, so `ObtainRecords` chose
+a copy, which first checkpoints the follower's 261 records on a 200 ms disk. Staging so few records in an overflow file should avoid that, and has not been tried.
 
 **Tests.** `SmallLogTest.LargestWritesCompleteBesideSlowSurvivor` and `test_slow_survivor_starves_write`.
