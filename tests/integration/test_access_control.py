@@ -20,7 +20,7 @@ METHODS = {
         **dict.fromkeys([1, 2, 3, 8, 9], WRITERS),  # Write, discard, fence, use the reserve.
         **dict.fromkeys([4, 6, 7, 10], READERS),  # Read, charge, find a leading run.
         5: ADMINISTRATORS,  # Verify.
-        **dict.fromkeys([*range(20, 27), *range(30, 39)], CHUNKSERVERS),  # Replication.
+        **dict.fromkeys([*range(20, 27), *range(28, 39)], CHUNKSERVERS),  # Replication.
         **dict.fromkeys([41, 42, 43, 44, 46, 47, 48, 49, 240], CHUNKSERVERS),  # Relayed requests.
     },
     "control_thread": {
