@@ -113,8 +113,10 @@ def test_disks_count_again_after_a_start_on_empty_directories(cluster, directory
         cluster.start_node(node.name)
     wait_until(lambda: cluster.run("status", check=False).stdout.count("on another disk") == 3,
                "the status to name the nodes without their disks")
+    # Otherwise the third replica could be rebuilt on its new disk, which supersedes the former one.
     for node in nodes:
         cluster.kill_node(node.name)
+    for node in nodes:
         shutil.rmtree(node.data_directory)
         (directory / node.name).rename(node.data_directory)
         cluster.start_node(node.name)
