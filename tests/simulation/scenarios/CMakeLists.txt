@@ -1,5 +1,5 @@
 if(NOT CLEAT_TEST_HOOKS)
   return()
 endif()
-set(test_shard_count 8)
+set(test_shard_count 18)
 cleat_add_test(scenario_test cleat_simulation)

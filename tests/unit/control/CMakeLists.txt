@@ -1,2 +1,2 @@
-set(test_shard_count 6)
+set(test_shard_count 14)
 cleat_add_test(control_test cleat_simulation)
