@@ -20,7 +20,7 @@ from suite.processes import Command, run_command, start_command, wait_until
 
 MIB = 1 << 20
 FILE_MIB = 320  # More than the mount's cache.
-MOUNT_FLAGS = {"mount": [], "uncached": ["--cache-size=0"]}
+MOUNT_FLAGS: dict[str, list[str]] = {"mount": [], "uncached": ["--cache-size=0"]}
 Mounter = Callable[[], AbstractContextManager[Path]]
 
 

@@ -100,6 +100,8 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [filesystem-lease](filesystem-lease.md) | Why a writer needs a lease to answer from memory |
 | [filesystem-kernel-cache](filesystem-kernel-cache.md) | What the kernel's page cache does to a shared file system |
 | [filesystem-strict-mount](filesystem-strict-mount.md) | Why a mount has no page cache and no asynchronous calls |
+| [filesystem-readers](filesystem-readers.md) | How readers keep deleted files, see unsynced writes, and are promoted |
+| [filesystem-cache](filesystem-cache.md) | The writer's cache and read-ahead, and dumps that stall no commit |
 | [filesystem-guard](filesystem-guard.md) | BPF hooks for the calls that the kernel answers without a mount |
 | [filesystem-syncfs](filesystem-syncfs.md) | How `syncfs` reaches a mount |
 | [filesystem-full-cluster](filesystem-full-cluster.md) | How deleting files frees a full cluster |
@@ -143,6 +145,7 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [light-load-latency](light-load-latency.md) | Why the tail was longer at light load |
 | [client-latency](client-latency.md) | Where the client spends its time |
 | [client-throughput](client-throughput.md) | What limited one client |
+| [client-request-path](client-request-path.md) | A request without a chain of coroutines, and commits beside bursts |
 | [filesystem-speed](filesystem-speed.md) | What limits databases on a mount |
 | [cost-of-correctness-fixes](cost-of-correctness-fixes.md) | What the fixes on the data path cost |
 | [separate-machines](separate-machines.md) | The runs on up to 600 machines |

@@ -76,6 +76,11 @@ Task<Errno> Mount::ConfirmMetadata() {
   return RefreshReader(reader_parts_, read_write_file_count_ > 0);
 }
 
+Task<Errno> Mount::ConfirmDirectories() {
+  if (writer_) return writer_->ConfirmMetadata();
+  return RefreshReader(reader_parts_, /*needs_write_through=*/false);
+}
+
 Task<Errno> Mount::RefreshReader(std::shared_ptr<ReaderParts> parts, bool needs_write_through) {
   const Task<Errno> refresh =
       needs_write_through ? parts->reporter.RefreshUntilWriteThrough() : parts->reader->Refresh();

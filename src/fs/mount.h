@@ -32,6 +32,8 @@ class Mount {
   Task<Errno> ConfirmMetadata();
   Task<ReadResult> Read(InodeNumber number, ByteRange range);
   Task<Usage> GetUsage();
+  // As ConfirmMetadata, for an answer that no write to a file changes. It ignores F3.
+  Task<Errno> ConfirmDirectories();
 
   // An open file outlives its names (F2). On a reader, one that `is_read_write` also sees every
   // write that has returned on the writer (F3), or the open fails with EROFS. Fails with ESTALE if

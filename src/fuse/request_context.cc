@@ -16,7 +16,9 @@ RequestContext::RequestContext(fuse_session* session, IoThread& thread,
       size_notifier(notifier, thread, mount, directory) {}
 
 Task<Errno> RequestContext::RefreshInode(fuse_req_t request, InodeNumber number) {
-  if (const Errno error = co_await Refresh(request)) co_return error;
+  // RequestPromotion opens the root, also while a dead writer's flag fails other calls (F3).
+  Task<Errno> refresh = number == kRootInode ? mount.ConfirmDirectories() : mount.ConfirmMetadata();
+  if (const Errno error = co_await CancelIfKilled(request, std::move(refresh))) co_return error;
   const Inode* inode = GetMetadata().FindInode(number);
   if (inode == nullptr) co_return ESTALE;
   // The kernel resolves ".." by itself, after it has asked for the directory's attributes.

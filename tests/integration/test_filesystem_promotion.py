@@ -67,6 +67,31 @@ def test_promotion_keeps_open_files(shared_cluster, volume, writer, launcher, fa
             assert {name: (other.path / name).read_bytes() for name in expected} == expected
 
 
+def test_reader_that_refuses_calls_can_be_promoted(cluster):
+    """The reader is paused until its state expires, so the writer writes behind, and then dies."""
+    cluster.run("mkfs", cluster.create_volume("db"))
+    with contextlib.ExitStack() as stack:
+        writer = stack.enter_context(mount_volume(cluster.config, "db", "--ignore-syncfs"))
+        reader = stack.enter_context(mount_volume(cluster.config, "db", "--read-only"))
+        for name in ("table", "deleted"):
+            write_durably(writer.path / name, b"data")
+        table = stack.enter_context(open_descriptor(reader.path / "table", os.O_RDWR))
+        deleted = stack.enter_context(open_descriptor(reader.path / "deleted", os.O_RDONLY))
+        free_count = os.statvfs(writer.path).f_bfree
+        pause_processes(reader.process.pid)
+        try:  # Starts no child process, which would close its copies of the descriptors.
+            os.unlink(writer.path / "deleted")
+            wait_until(lambda: os.statvfs(writer.path).f_bfree > free_count, "the reader's expiry")
+            (writer.path / "later").mkdir()
+            writer.kill()
+        finally:
+            reader.process.send_signal(signal.SIGCONT)
+        assert get_errno(os.pread, table, 4, 0) == errno.EROFS
+        cluster.run("promote", reader.path)
+        assert os.pread(table, 4, 0) == b"data"
+        assert get_errno(os.pread, deleted, 4, 0) == errno.ESTALE
+
+
 def test_promotion_needs_a_mount_point_and_its_owner(shared_cluster, writer, reader):
     (writer.path / "directory").mkdir()
     for path in (reader.path.parent, reader.path / "directory"):

@@ -1,0 +1,51 @@
+# Read-only database nodes and promotion
+
+## Problem
+
+PolarDB's read-only nodes open tables with `O_RDWR`, which the kernel refused on a mount with `ro`. Its promotion needs the same descriptors to become writable. RocksDB's
+readers got `ESTALE` when a compaction deleted a file. Admitting the opens alone would give stale rows with `file://`, whose primary expects a returned, unsynced write to be visible.
+[The rules](../src/fs/README.md#rules-for-sharing) are F2 to F4. The rejected options were judged by reasoning, and not built.
+
+## From a reader to the writer
+
+| Option | Result |
+| --- | --- |
+| An area of the volume that readers write | Rejected: a volume has one writer, and a reader's credential cannot write |
+| A connection to the writer | Rejected: clients listen on no port |
+| The reports of use | Rejected: they also carry a writer's witness reports, which would then change their timing |
+| Opaque states in the leader's memory | Chosen. A writer makes one call a second, and a reader one every 5 s. The load of 4,000 such volumes is not measured |
+
+The leader may fail or forget, so both uses keep their safety in the journal, and take only liveness from it.
+
+## Deleted files
+
+Keeping every deleted file for a fixed time is simpler, but RocksDB keeps files open without limit. Keeping a private copy of the inode on the reader would need a new record for the
+reuse of its space. So the writer leaves the orphan in the metadata, which changes no format, and survives a change of the writer.
+
+## Unsynced writes
+
+| Option | Result |
+| --- | --- |
+| Always write through | Rejected: small appends take [20 times as long](filesystem-syncfs.md), on volumes without readers too |
+| Write through beside any reader | Rejected: a backup would slow the database |
+| Refuse `O_RDWR` without `O_DIRECT` | Rejected: `file://` would not run, and a replica's flags say nothing of its primary's |
+| A lease on write-behind | Rejected: under a volume limit, returned writes can outlast any lease |
+| A journaled flag, which a reader with `O_RDWR` asks the writer to clear | Chosen. Its cost is a refused open after a writer has died with the flag set, until the next writer or a promotion |
+
+The flag is the parity of a counter in a field that 0.2.0 preserves. A plain bit would not do: a read fetches its data before the journal, and would miss a whole period of write-behind between the two.
+
+## Promotion
+
+The kernel must list a reader as `rw`, so a remount cannot be the signal; `cleat promote` is an `ioctl` on the mount point. Three things in the kernel outlive the change:
+
+| State | Handling |
+| --- | --- |
+| Its size of a file, at which it appends without a request | Open files are made exact first. Any other needs a new attribute reply before its next open |
+| Passthrough, which all opens of an inode must share | Writes to the backing file are served too. Later opens name it, but override it with `FOPEN_DIRECT_IO`. So do opens for appending, because that file has 2 PiB |
+| `ENOSYS` for `FUSE_FLUSH`, after which it sends none | A reader now answers each, or `close` would sync nothing after a promotion |
+
+Twenty promotions in a row, beside killed and paused writers in turn, took 0.30 to 0.35 s each and kept every append (one file, a default cluster on tmpfs, a busy machine). The lease takes 0.25 s of that.
+
+A review found that F3 blocked its own remedy: a reader that refused calls beside a dead writer also refused the open of its root, and so `cleat promote`. The root is now exempt.
+
+**Tests.** `mount_test.cc`, `MatchesReferenceWithCacheAndPromotions` and `test_filesystem_promotion.py`.
