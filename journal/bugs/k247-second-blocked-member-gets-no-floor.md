@@ -6,6 +6,9 @@
 
 **Cause.** The returning member is a holder of the floor, so it may take none (P2). It needs the copy, and refuses the damage.
 
+Since the fix of [K293](k293-copy-replaces-intact-hole.md), the copy omits a damaged table page that has not changed during the member's absence, and that member then repairs the primary.
+So the test also loses a table write during the absence.
+
 **Open.** The returning member can acknowledge writes in three ways, and each is unsafe. None was built.
 
 | It would | Why not |

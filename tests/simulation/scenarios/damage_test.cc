@@ -835,10 +835,16 @@ class StaleSectorTest : public DamageTest, public testing::WithParamInterface<bo
     GetParam() ? WriteCells() : FillLogs(kIntactCell);
     second_backup_->machine.LosePower();
     FillLogs();
+    WriteAndRollBackTablePage();
+    first_backup_->machine.LosePower();
+  }
+
+  // Leaves the primary stopped.
+  void WriteAndRollBackTablePage() {
     const std::string old_page = ReadTablePage(*primary_);
     ASSERT_TRUE(IsOk(WriteCell(kDamagedCell)));
     FillLogs(kIntactCell);
-    for (Node* node : {primary_, first_backup_}) node->machine.LosePower();
+    primary_->machine.LosePower();
     primary_->machine.GetDrive()
         .FindFile(FindImageName(*primary_))
         ->SetBlock(0, FileBlock::CopyFrom(old_page.data()), /*durable=*/true);
@@ -851,11 +857,17 @@ class StaleSectorTest : public DamageTest, public testing::WithParamInterface<bo
     EXPECT_EQ(ReadCell(kDamagedCell, 15s).code(), damaged_read_code);
   }
 
-  // The outdated member returns as the partial one fails.
-  void CheckWriteAfterExchange(bool wipes_partial_member) {
+  // The outdated member returns as the partial one fails. Its copy includes the damage only if
+  // `changes_damaged_sector`.
+  void CheckWriteAfterExchange(bool wipes_partial_member, bool changes_damaged_sector) {
     LoseTableWrite();
     StartNodes({primary_, second_backup_});
     ASSERT_NO_FATAL_FAILURE(CheckOtherBlocksServe(StatusCode::kTimeout));
+    if (changes_damaged_sector) {
+      WriteAndRollBackTablePage();
+      StartNodes({primary_});
+      ASSERT_NO_FATAL_FAILURE(CheckOtherBlocksServe(StatusCode::kTimeout));
+    }
     second_backup_->machine.LosePower();
     if (wipes_partial_member) {
       WipeNode(*second_backup_);
@@ -907,14 +919,25 @@ TEST_P(StaleSectorTest, OverwriteLetsTheLostMemberBeRebuilt) {
   CheckRepair();
 }
 
+TEST_P(StaleSectorTest, OutdatedMemberRepairsUnchangedSectorBesideStoppedOne) {
+  CheckWriteAfterExchange(/*wipes_partial_member=*/false, /*changes_damaged_sector=*/false);
+  StartNodes({second_backup_});
+  CheckRepair();
+}
+
+TEST_P(StaleSectorTest, OutdatedMemberRepairsUnchangedSectorBesideWipedOne) {
+  CheckWriteAfterExchange(/*wipes_partial_member=*/true, /*changes_damaged_sector=*/false);
+  CheckRepair();
+}
+
 // K247.
 TEST_P(StaleSectorTest, DISABLED_OutdatedMemberReplacesStoppedOne) {
-  CheckWriteAfterExchange(/*wipes_partial_member=*/false);
+  CheckWriteAfterExchange(/*wipes_partial_member=*/false, /*changes_damaged_sector=*/true);
 }
 
 // K247.
 TEST_P(StaleSectorTest, DISABLED_OutdatedMemberReplacesWipedOne) {
-  CheckWriteAfterExchange(/*wipes_partial_member=*/true);
+  CheckWriteAfterExchange(/*wipes_partial_member=*/true, /*changes_damaged_sector=*/true);
 }
 
 // The second backup returns as the first one stops, and its copy never ends.
