@@ -23,6 +23,7 @@ endforeach()
 
 add_subdirectory(bench/allocation_counter)
 add_subdirectory(bench/common)
+add_subdirectory(bench/file_commit)
 add_subdirectory(bench/fleet)
 add_subdirectory(bench/roofline)
 add_subdirectory(bench/load)

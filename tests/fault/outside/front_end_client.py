@@ -1,11 +1,11 @@
-"""One client of `cleat nbd` or `cleat mount`, which records the same history as `cleat_history`.
+"""One client of `cleat nbd`, `mount` or `files`, with the same history as `cleat_history`.
 
 It has one request outstanding. A write to a mount includes its sync, and a hole that NBD block
 status reports is recorded as a read of zeros. So is the range after a file's size from `stat`.
 
 On SIGUSR1, an NBD writer starts a second client of its server, which is killed with queued writes,
 and then overwrites the same pages. The history has both as one writer, so that a late write of the
-killed client violates the issue order.
+killed client violates the issue order. So does a writer that uses the file library.
 
 On SIGUSR1, a mount's writer stops writing, and further threads read with `sendfile` and through a
 mapping. A call that the mount refuses is not recorded, but any bytes that it returns are.
@@ -13,6 +13,7 @@ On SIGUSR2 the writer kills its mount, after which every error counts as a timeo
 
 import argparse
 import contextlib
+import ctypes
 import errno
 import functools
 import mmap
@@ -28,8 +29,10 @@ from typing import Callable, TextIO
 
 import nbd
 
+from harness.file_daemon import serve_files
 from harness.mount import mount_volume
 from harness.nbd_server import serve_nbd
+from harness.pfsd import PFS_RD, PFS_RDWR, load_libpfsd
 from outside.load import CHUNK_BYTES, get_time_us
 
 PAGE_BYTES = 8192
@@ -67,6 +70,20 @@ def close_file(descriptor: int) -> None:
         os.close(descriptor)
 
 
+def run_killed_child(function: Callable[[], None], paused_server_id: int | None) -> None:
+    """`function` kills its process. Resume the server that it has paused 50 ms later."""
+    process_id = os.fork()
+    if process_id == 0:
+        try:
+            function()
+        finally:
+            os._exit(1)
+    status = os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
+    assert status == -signal.SIGKILL, f"the second client exited with status {status}"
+    if paused_server_id is not None:
+        threading.Timer(0.05, os.kill, [paused_server_id, signal.SIGCONT]).start()
+
+
 class NbdFrontEnd:
     """Each page has a unit of block status to itself, so its first write must fill a hole."""
 
@@ -86,24 +103,18 @@ class NbdFrontEnd:
     def run_killed_client(self, pages: list[tuple[int, bytes]], pauses_server: bool) -> None:
         """Return once a process that sent `pages` to their offsets is dead. They stay in its socket
         because the server is paused for 50 ms, or because unread replies fill its memory limit."""
-        process_id = os.fork()
-        if process_id == 0:
-            try:
-                handle = self._server.connect()
-                if pauses_server:
-                    os.kill(self._server.process.pid, signal.SIGSTOP)
-                else:
-                    for _ in range(3):
-                        handle.aio_pread(nbd.Buffer(MAX_NBD_REQUEST_BYTES), 0)
-                for offset, page in pages:
-                    handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(page)), offset)
-                os.kill(os.getpid(), signal.SIGKILL)
-            finally:
-                os._exit(1)
-        status = os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1])
-        assert status == -signal.SIGKILL, f"the second NBD client exited with status {status}"
-        if pauses_server:
-            threading.Timer(0.05, self._server.process.send_signal, [signal.SIGCONT]).start()
+        def send_pages() -> None:
+            handle = self._server.connect()
+            if pauses_server:
+                os.kill(self._server.process.pid, signal.SIGSTOP)
+            else:
+                for _ in range(3):
+                    handle.aio_pread(nbd.Buffer(MAX_NBD_REQUEST_BYTES), 0)
+            for offset, page in pages:
+                handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(page)), offset)
+            signal.raise_signal(signal.SIGKILL)
+
+        run_killed_child(send_pages, self._server.process.pid if pauses_server else None)
 
     def get_offset(self, page_index: int) -> int:
         unit_index, chunk_index = divmod(page_index, self._chunk_count)
@@ -177,7 +188,56 @@ class MountFrontEnd:
                 (write_mapped_page, errno.EFAULT)]
 
 
-FrontEnd = NbdFrontEnd | MountFrontEnd
+class FileLibraryFrontEnd:
+    """The same file through libpfsd. A writer is a reader that is promoted with the file open."""
+
+    STATUS_BY_ERRNO = MountFrontEnd.STATUS_BY_ERRNO
+
+    def __init__(self, arguments: argparse.Namespace, stack: contextlib.ExitStack) -> None:
+        daemon = stack.enter_context(serve_files(arguments.config, arguments.volume, "--read-only"))
+        self._daemon_id = daemon.process.pid
+        os.environ["CLEAT_SOCKET_DIRECTORY"] = str(daemon.socket.parent)
+        self._library = load_libpfsd()
+        volume = arguments.volume.encode()
+        self._library.pfsd_mount(None, volume, 1, PFS_RD)
+        self._descriptor = self._library.pfsd_open(b"/%s/pages" % volume, os.O_RDWR, 0)
+        if arguments.writer:
+            self._library.pfsd_remount(None, volume, 1, PFS_RDWR)
+
+    def run_killed_client(self, pages: list[tuple[int, bytes]], pauses_server: bool) -> None:
+        """Return once a child that was writing `pages` is dead."""
+        def write_pages() -> None:
+            self.get_file_size()
+            if pauses_server:
+                os.kill(self._daemon_id, signal.SIGSTOP)
+            killer = threading.Timer(0.003, signal.raise_signal, [signal.SIGKILL])
+            killer.start()
+            for offset, page in pages:
+                self.write_page(offset, page)
+            killer.join()
+
+        run_killed_child(write_pages, self._daemon_id if pauses_server else None)
+
+    def get_offset(self, page_index: int) -> int:
+        return page_index * PAGE_BYTES
+
+    def write_page(self, offset: int, page: bytes) -> None:
+        assert self._library.pfsd_pwrite(self._descriptor, page, len(page), offset) == len(page)
+
+    def read_run(self, offset: int) -> tuple[int, str]:
+        """A page after the end of the file counts as zeros."""
+        page = ctypes.create_string_buffer(PAGE_BYTES)
+        self._library.pfsd_pread(self._descriptor, page, PAGE_BYTES, offset)
+        return PAGE_BYTES, decode_page(offset, page.raw)
+
+    def get_file_size(self) -> int:
+        return int(self._library.pfsd_lseek(self._descriptor, 0, os.SEEK_END))
+
+
+FileFrontEnd = MountFrontEnd | FileLibraryFrontEnd
+FrontEnd = NbdFrontEnd | FileFrontEnd
+FRONT_END_TYPES: dict[str, Callable[..., FrontEnd]] = {
+    "nbd": NbdFrontEnd, "mount": MountFrontEnd, "files": FileLibraryFrontEnd}
 
 
 class Workload:
@@ -204,7 +264,7 @@ class Workload:
                     self._start_page_cache_readers(self._front_end, stopping)
                 else:
                     self._overwrite_killed_client(self._front_end)
-            if isinstance(self._front_end, MountFrontEnd):
+            if not isinstance(self._front_end, NbdFrontEnd):
                 self._read_file_size(self._front_end)
             may_write = self._arguments.writer and not self._page_cache_readers
             if may_write and self._random.random() < 0.7:
@@ -238,7 +298,7 @@ class Workload:
             return self._random.randrange(HOT_PAGE_COUNT)
         return max(0, newest_index - self._random.randint(0, max_age))
 
-    def _overwrite_killed_client(self, front_end: NbdFrontEnd) -> None:
+    def _overwrite_killed_client(self, front_end: NbdFrontEnd | FileLibraryFrontEnd) -> None:
         page_indexes = list(range(HOT_PAGE_COUNT))
         writes = [self._record_write(page_index) for page_index in page_indexes * 2]
         front_end.run_killed_client(
@@ -307,7 +367,7 @@ class Workload:
             result = f"{PAGE_BYTES} {self._handle_error(error)}"
         self._record_event("read", start_us, get_time_us(), offset, result)
 
-    def _read_file_size(self, front_end: MountFrontEnd) -> None:
+    def _read_file_size(self, front_end: FileFrontEnd) -> None:
         start_us = get_time_us()
         try:
             offset = front_end.get_file_size()
@@ -339,7 +399,7 @@ class Workload:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
-    add("front_end", choices=["nbd", "mount"])
+    add("front_end", choices=FRONT_END_TYPES)
     add("command", choices=["record", "scan"])
     add("--config", type=Path, required=True)
     add("--volume", required=True)
@@ -368,8 +428,7 @@ def main() -> None:
         role = "writer" if arguments.writer else "reader"
         history.write(f"cleat-history 1\nclient {arguments.client_id} {role} {arguments.site} "
                       f"{get_time_us()}\n")
-        front_end: FrontEnd = (NbdFrontEnd(arguments, stack) if arguments.front_end == "nbd"
-                               else MountFrontEnd(arguments, stack))
+        front_end = FRONT_END_TYPES[arguments.front_end](arguments, stack)
         history.write(f"opened {get_time_us()} {STATUS_OK}\n")
         workload = Workload(arguments, front_end, history)
         signal.signal(signal.SIGUSR1, lambda *_: setattr(workload, "has_pending_signal", True))

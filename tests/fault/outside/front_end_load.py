@@ -1,4 +1,4 @@
-"""Loads that reach their volume through NBD servers or mounts. See front_end_client.py."""
+"""Loads that reach their volume through a gateway. See front_end_client.py."""
 
 import sys
 from pathlib import Path
@@ -10,6 +10,7 @@ from outside.load import LoadOptions, VolumeLoad, get_time_us
 
 NBD = "nbd"
 MOUNT = "mount"
+FILES = "files"
 
 
 class FrontEndLoad(VolumeLoad):
@@ -20,7 +21,7 @@ class FrontEndLoad(VolumeLoad):
 
     def __init__(self, volume: str, client_config: Path, directory: Path, options: LoadOptions,
                  get_command_prefix: Callable[[str], list[str]]) -> None:
-        if volume == MOUNT:
+        if volume != NBD:
             run_cleat("mkfs", volume, "--config", client_config)
             with mount_volume(client_config, volume) as mount:
                 (mount.path / "pages").touch()

@@ -1,9 +1,9 @@
-"""Requests that outlive their client or their writer epoch in an NBD server or a mount."""
+"""Requests that outlive their client or their writer epoch in a gateway."""
 
 import os
 import signal
 
-from outside.front_end_load import MOUNT, NBD
+from outside.front_end_load import FILES, MOUNT, NBD
 from outside.load import Client, VolumeLoad, list_child_process_ids
 from outside.nemesis import Nemesis
 from outside.scenario import register_scenario
@@ -16,17 +16,19 @@ def list_loads(nemesis: Nemesis, front_end: str) -> list[VolumeLoad]:
 
 def kill_clients_with_queued_writes(nemesis: Nemesis, load: VolumeLoad, client_count: int) -> None:
     for _ in range(client_count):
-        nemesis.count_fault("kill_nbd_client", load.volume)
+        nemesis.count_fault(f"kill_{load.volume}_client", load.volume)
         load.writer.process.send_signal(signal.SIGUSR1)  # See front_end_client.py.
         nemesis.wait_for_progress()
 
 
 @register_scenario(weight=2, needs_namespaces=True)
 def kill_nbd_clients(nemesis: Nemesis) -> None:
-    """One dies while a chunk has no primary, so the server also holds its accepted writes."""
-    for load in list_loads(nemesis, NBD):
+    """One dies while a chunk has no primary, so the server also holds its accepted writes.
+
+    The clients of the file daemon die likewise."""
+    for load in list_loads(nemesis, NBD) + list_loads(nemesis, FILES):
         kill_clients_with_queued_writes(nemesis, load, client_count=3)
-        chunks = [chunk for chunk in nemesis.list_chunks() if chunk.volume == NBD]
+        chunks = [chunk for chunk in nemesis.list_chunks() if chunk.volume == load.volume]
         with nemesis.stop_or_pause_nodes(nemesis.random.choice(chunks).primary):
             kill_clients_with_queued_writes(nemesis, load, client_count=1)
 
@@ -34,7 +36,7 @@ def kill_nbd_clients(nemesis: Nemesis) -> None:
 @register_scenario(needs_namespaces=True)
 def fence_running_and_paused_mount(nemesis: Nemesis) -> None:
     """The paused mount's application resumes first, so only the kernel can answer it."""
-    for load in list_loads(nemesis, MOUNT):
+    for load in list_loads(nemesis, MOUNT) + list_loads(nemesis, FILES):
         nemesis.replace_writer(load)
         nemesis.hold_fault(1)
         writer = load.writer

@@ -19,7 +19,7 @@ from harness.mount import CAN_MOUNT
 from outside import disks, replicas
 from outside.cluster import Cluster, GrantObserver
 from outside.deployment import CHUNKSERVER, CONTROLLER, ETCD, Deployment
-from outside.front_end_load import MOUNT, NBD, FrontEndLoad
+from outside.front_end_load import FILES, MOUNT, NBD, FrontEndLoad
 from outside.load import SITES, LoadOptions, VolumeLoad
 from outside.nemesis import Nemesis
 from outside.network import LoopbackNetwork, NamespaceNetwork, Network
@@ -50,7 +50,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--chunkserver-setting", action="append", default=[], metavar="TOML_LINE")
     add("--controller-setting", action="append", default=[], metavar="TOML_LINE")
     add("--volumes", type=int, default=2, help="each has a writer and five readers")
-    add("--front-ends", nargs="*", choices=[NBD, MOUNT], default=[NBD, MOUNT],
+    add("--front-ends", nargs="*", choices=[NBD, MOUNT, FILES], default=[NBD, MOUNT, FILES],
         help="each gets one more volume, with a writer and two readers; they need root")
     add("--chunks", type=int, default=3, help="of each volume")
     add("--region-mib", type=int, default=32, help="in use at each end of each chunk")
@@ -95,7 +95,7 @@ def start_loads(arguments: argparse.Namespace, cluster: Cluster,
     load_types = {f"volume-{index + 1}": VolumeLoad for index in range(arguments.volumes)}
     if arguments.in_private_namespaces:
         load_types |= {name: FrontEndLoad for name in arguments.front_ends
-                       if name != MOUNT or CAN_MOUNT}
+                       if name == NBD or CAN_MOUNT}
     loads = []
     for index, (volume, load_type) in enumerate(load_types.items()):
         cluster.run_command("volume", "create", volume, "--size", f"{10 * arguments.chunks}GiB")
