@@ -1,1 +1,1 @@
-cleat_add_test(fs_test cleat_fs cleat_test_support)
+cleat_add_test(fs_test cleat_file_server cleat_test_support)
