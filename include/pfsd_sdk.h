@@ -43,7 +43,7 @@ ssize_t pfsd_write(int fd, const void* data, size_t length);
 ssize_t pfsd_pread(int fd, void* data, size_t length, off_t offset);
 ssize_t pfsd_pwrite(int fd, const void* data, size_t length, off_t offset);
 off_t pfsd_lseek(int fd, off_t offset, int whence);
-/* Only checks `fd`, because every write that has returned is durable. */
+/* As cleat_sync_file. */
 int pfsd_fsync(int fd);
 int pfsd_fstat(int fd, struct stat* attributes);
 int pfsd_ftruncate(int fd, off_t length);

@@ -7,6 +7,8 @@
  *
  * A call that fails also sets `errno`, as its POSIX counterpart would. A change that fails may have
  * taken effect in part, but an aligned page of up to 64 KiB is written whole or not at all.
+ * As on a mount, the exception is a page within which the file ends: if the daemon dies or is
+ * fenced, the file may have the new bytes and its old size.
  *
  * Threads: as in cleat.h. A child of fork() may use the file systems and files of its parent, but
  * no queue. A file that it has not used yet does not outlive its last name. */
@@ -76,6 +78,9 @@ CLEAT_API cleat_status cleat_read_file(cleat_file* file, uint64_t offset, void* 
 /* With O_APPEND, ignores `offset`. */
 CLEAT_API cleat_status cleat_write_file(cleat_file* file, uint64_t offset, const void* data,
                                         size_t length);
+/* The writer's host shows changes whose calls are still in progress, or whose callers were killed.
+ * Waits until those of this file or directory are durable. */
+CLEAT_API cleat_status cleat_sync_file(cleat_file* file);
 CLEAT_API cleat_status cleat_truncate_file(cleat_file* file, uint64_t size_bytes);
 /* `mode` is that of fallocate(2): 0, or FALLOC_FL_KEEP_SIZE with or without FALLOC_FL_PUNCH_HOLE.
  */

@@ -94,6 +94,7 @@ class File {
   [[nodiscard]] cleat_status Stat(struct stat& attributes) const {
     return cleat_stat_file(GetHandle(), &attributes);
   }
+  [[nodiscard]] cleat_status Sync() const { return cleat_sync_file(GetHandle()); }
   [[nodiscard]] cleat_status Truncate(uint64_t size_bytes) const {
     return cleat_truncate_file(GetHandle(), size_bytes);
   }

@@ -47,7 +47,9 @@ struct AttachReply {
 enum class Operation : uint32_t {  // NOLINT(performance-enum-size)
   kCheckWriter,
   kPromote,
-  kStatFileSystem,   // -> struct statvfs
+  kStatFileSystem,  // -> struct statvfs
+  kReopen,          // FileCapability -> value: the handle
+  // The following ones have a path.
   kStatPath,         // path -> struct stat
   kCheckAccess,      // path, mode
   kChangeMode,       // path, mode
@@ -56,9 +58,9 @@ enum class Operation : uint32_t {  // NOLINT(performance-enum-size)
   kCreateDirectory,  // path, mode
   kRemoveDirectory,  // path
   kOpen,             // path, flags, mode -> value: the handle; FileCapability
-  kReopen,           // FileCapability -> value: the handle
   // The following ones have a handle.
   kClose,
+  kSync,
   kStatFile,       // -> struct stat
   kRead,           // range.offset -> value: the length; the bytes
   kWrite,          // range.offset, the bytes -> value: their end offset

@@ -99,7 +99,7 @@ Reply WriteAtOffset(ClientFile& file, const void* data, size_t length, uint64_t&
   if (data == nullptr && length > 0) return {EFAULT};
   length = LimitTransferLength(offset, length);
   const Reply reply = file.Write(offset, {static_cast<const char*>(data), length});
-  if (reply.error == 0) offset = reply.value;
+  if (reply.error == 0 && length > 0) offset = reply.value;
   return {reply.error, length};
 }
 
@@ -213,7 +213,7 @@ off_t pfsd_lseek(int fd, off_t offset, int whence) {
 }
 
 int pfsd_fsync(int fd) {
-  return RunOnFile(fd, [](ClientFile&) { return 0; });
+  return RunOnFile(fd, [](ClientFile& file) { return file.Sync(); });
 }
 
 int pfsd_fstat(int fd, struct stat* attributes) {

@@ -231,6 +231,10 @@ cleat_status cleat_write_file(cleat_file* file, uint64_t offset, const void* dat
   });
 }
 
+cleat_status cleat_sync_file(cleat_file* file) {
+  return RunCall("sync", GetPath(file), {{"file", file}}, [&] { return file->Sync(); });
+}
+
 cleat_status cleat_truncate_file(cleat_file* file, uint64_t size_bytes) {
   return RunCall("truncate", GetPath(file), {{"file", file}},
                  [&] { return file->Truncate(size_bytes); });

@@ -27,6 +27,7 @@ class ClientFile {
   Reply Read(uint64_t offset, std::span<char> data);
   Reply Write(uint64_t offset, std::string_view data);
   Errno Stat(struct stat& attributes);
+  Errno Sync() { return CallWithHandle({.operation = Operation::kSync}).error; }
   Errno Truncate(uint64_t size_bytes);
   Errno Allocate(int mode, ByteRange range);
   Errno ListEntries(std::vector<DirectoryEntry>& entries);

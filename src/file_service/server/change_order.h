@@ -8,15 +8,17 @@
 namespace cleat::file_service {
 
 inline constexpr ByteRange kWholeFileRange = {0, cleatfs::kMaxFileBytes};
+// For a request with a path, whose file is not known yet.
+inline constexpr cleatfs::InodeNumber kAnyInode = 0;
 
-// The changes of file contents that have arrived, and that the Writer has not accepted yet. Later
+// The changes that have arrived, and that the Writer has not accepted yet. Later
 // requests that overlap one wait for it (L3). Not thread-safe.
 class ChangeOrder {
   struct Entry {
     cleatfs::InodeNumber number = 0;
     ByteRange range;
     uint64_t sequence_number = 0;
-    Condition removed;
+    Condition changed;
   };
 
  public:
@@ -29,12 +31,18 @@ class ChangeOrder {
                                        {number, range, order.next_sequence_number_++})) {}
     PendingChange(const PendingChange&) = delete;
     ~PendingChange() {
-      entry_->removed.NotifyAll();
+      entry_->changed.NotifyAll();
       order_.entries_.erase(entry_);
     }
 
     Task<> WaitForEarlierChanges() const {
       return order_.WaitForChangesBefore(entry_->sequence_number, entry_->number, entry_->range);
+    }
+
+    // Replaces kAnyInode, and keeps the position in the order.
+    void RestrictToInode(cleatfs::InodeNumber number) {
+      entry_->number = number;
+      entry_->changed.NotifyAll();
     }
 
    private:
@@ -50,13 +58,13 @@ class ChangeOrder {
   Task<> WaitForChangesBefore(uint64_t sequence_number, cleatfs::InodeNumber number,
                               ByteRange range) {
     const auto is_predecessor = [&](const Entry& entry) {
-      return entry.sequence_number < sequence_number && entry.number == number &&
-             entry.range.Overlaps(range);
+      return entry.sequence_number < sequence_number &&
+             (entry.number == kAnyInode || (entry.number == number && entry.range.Overlaps(range)));
     };
     while (true) {
       const auto last = std::find_if(entries_.rbegin(), entries_.rend(), is_predecessor);
       if (last == entries_.rend()) co_return;
-      co_await last->removed.Wait();
+      co_await last->changed.Wait();
     }
   }
 

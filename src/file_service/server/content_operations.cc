@@ -69,18 +69,18 @@ Task<Reply> ContentOperations::Write(InodeNumber number, std::optional<uint64_t>
   co_return {.error = error != 0 ? error : sync_error, .value = range.end()};
 }
 
-Task<Errno> ContentOperations::RunChange(InodeNumber number, ByteRange range,
+Task<Errno> ContentOperations::RunChange(InodeNumber number, PendingChange change,
                                          Callback<Task<Errno>()> start_change) {
-  {
-    const ChangeOrder::PendingChange change(order_, number, range);
-    co_await change.WaitForEarlierChanges();
-    if (const Errno error = co_await start_change()) co_return error;
-  }
+  change->RestrictToInode(number);
+  co_await change->WaitForEarlierChanges();
+  if (const Errno error = co_await start_change()) co_return error;
+  change.reset();
   co_return co_await mount_.GetWriter()->SyncWithTimes(number);
 }
 
-Task<Errno> ContentOperations::Truncate(InodeNumber number, uint64_t size_bytes) {
-  return RunChange(number, kWholeFileRange, [=, this] {
+Task<Errno> ContentOperations::Truncate(InodeNumber number, uint64_t size_bytes,
+                                        PendingChange change) {
+  return RunChange(number, std::move(change), [=, this] {
     return mount_.GetWriter()->ChangeAttributes(number, {.size_bytes = size_bytes});
   });
 }
@@ -89,7 +89,7 @@ Task<Errno> ContentOperations::Allocate(InodeNumber number, uint32_t mode, ByteR
   const bool is_punch = mode == (FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE);
   if (!is_punch && mode != 0 && mode != FALLOC_FL_KEEP_SIZE) return MakeCompletedTask(EOPNOTSUPP);
   if (range.empty()) return MakeCompletedTask(EINVAL);
-  return RunChange(number, kWholeFileRange, [=, this] {
+  return RunChange(number, RegisterChange(number), [=, this] {
     cleatfs::Writer& writer = *mount_.GetWriter();
     return is_punch ? writer.PunchHole(number, range)
                     : writer.Allocate(number, range, /*keep_size=*/mode != 0);

@@ -15,11 +15,18 @@ class ContentOperations {
   ContentOperations(cleatfs::Mount& mount, Executor& executor)
       : mount_(mount), executor_(executor) {}
 
+  using PendingChange = std::unique_ptr<ChangeOrder::PendingChange>;
+
+  // Later requests on the inode wait while the result exists.
+  PendingChange RegisterChange(cleatfs::InodeNumber number) {
+    return std::make_unique<ChangeOrder::PendingChange>(order_, number, kWholeFileRange);
+  }
+
   Task<Reply> Read(cleatfs::InodeNumber number, uint64_t offset, Buffer shared_data);
   // Appends if there is no `offset`.
   Task<Reply> Write(cleatfs::InodeNumber number, std::optional<uint64_t> offset,
                     Buffer shared_data);
-  Task<Errno> Truncate(cleatfs::InodeNumber number, uint64_t size_bytes);
+  Task<Errno> Truncate(cleatfs::InodeNumber number, uint64_t size_bytes, PendingChange change);
   Task<Errno> Allocate(cleatfs::InodeNumber number, uint32_t mode, ByteRange range);
   // Completes when the metadata reflects the earlier changes of the file.
   Task<> WaitForChanges(cleatfs::InodeNumber number) {
@@ -27,7 +34,7 @@ class ContentOperations {
   }
 
  private:
-  Task<Errno> RunChange(cleatfs::InodeNumber number, ByteRange range,
+  Task<Errno> RunChange(cleatfs::InodeNumber number, PendingChange change,
                         Callback<Task<Errno>()> start_change);
   Task<> CopyInSlices(std::string_view source, char* destination);
 

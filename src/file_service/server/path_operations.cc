@@ -28,11 +28,13 @@ Task<OpenResult> OpenInode(cleatfs::Mount& mount, cleatfs::InodeNumber number, i
   co_return {.file = std::make_shared<OpenedFile>(mount, number, flags)};
 }
 
-Errno PathOperations::StatPath(const std::string& path, struct stat& attributes) const {
+Task<Errno> PathOperations::StatPath(std::string path, struct stat& attributes) {
+  pending_change_.reset();
+  co_await contents_.WaitForChanges(Resolve(path, LastSymlink::kFollow).number);
   const ResolvedPath resolved = Resolve(path, LastSymlink::kFollow);
-  if (const Errno error = resolved.CheckExists()) return error;
+  if (const Errno error = resolved.CheckExists()) co_return error;
   attributes = MakeStat(mount_.GetMetadata(), resolved.number);
-  return 0;
+  co_return 0;
 }
 
 Errno PathOperations::CheckAccess(const std::string& path, uint32_t access_mask) const {
@@ -46,12 +48,13 @@ Errno PathOperations::CheckChange(const ResolvedPath& path) const {
   return writer_ == nullptr ? EROFS : CheckEntryChange(mount_.GetMetadata(), user_, path);
 }
 
-Task<Errno> PathOperations::FinishChange(cleatfs::InodeNumber number, Task<Errno> change) const {
+Task<Errno> PathOperations::FinishChange(cleatfs::InodeNumber number, Task<Errno> change) {
   if (const Errno error = co_await change) co_return error;
+  pending_change_.reset();
   co_return co_await writer_->SyncWithTimes(number);
 }
 
-Task<Errno> PathOperations::ChangeMode(std::string path, uint32_t mode) const {
+Task<Errno> PathOperations::ChangeMode(std::string path, uint32_t mode) {
   const ResolvedPath resolved = Resolve(path, LastSymlink::kFollow);
   if (const Errno error = resolved.CheckExists()) co_return error;
   if (writer_ == nullptr) co_return EROFS;
@@ -61,7 +64,7 @@ Task<Errno> PathOperations::ChangeMode(std::string path, uint32_t mode) const {
       resolved.number, writer_->ChangeAttributes(resolved.number, {.permissions = mode}));
 }
 
-Task<Errno> PathOperations::Rename(std::string source_path, std::string target_path) const {
+Task<Errno> PathOperations::Rename(std::string source_path, std::string target_path) {
   const ResolvedPath source = Resolve(source_path, LastSymlink::kKeep);
   const ResolvedPath target = Resolve(target_path, LastSymlink::kKeep);
   for (const Errno error : {source.CheckExists(), CheckChange(source), CheckChange(target)}) {
@@ -76,7 +79,7 @@ Task<Errno> PathOperations::Rename(std::string source_path, std::string target_p
       source.entry.directory, writer_->Rename(source.entry, target.entry, /*may_replace=*/true));
 }
 
-Task<Errno> PathOperations::Remove(std::string path, bool is_directory) const {
+Task<Errno> PathOperations::Remove(std::string path, bool is_directory) {
   const ResolvedPath resolved = Resolve(path, LastSymlink::kKeep);
   if (const Errno error = resolved.CheckExists()) co_return error;
   if (const Errno error = CheckChange(resolved)) co_return error;
@@ -90,7 +93,7 @@ Task<Errno> PathOperations::CreateInode(const ResolvedPath& path, uint32_t mode)
   return writer_->Create(path.entry, {mode, user_.uid, user_.gid});
 }
 
-Task<Errno> PathOperations::CreateDirectory(std::string path, uint32_t mode) const {
+Task<Errno> PathOperations::CreateDirectory(std::string path, uint32_t mode) {
   const ResolvedPath resolved = Resolve(path, LastSymlink::kKeep);
   if (resolved.number != 0) co_return EEXIST;
   co_return co_await FinishChange(
@@ -117,7 +120,7 @@ Errno PathOperations::CheckOpen(const cleatfs::Inode& inode, int flags, bool is_
   return HasFlags(flags, O_TRUNC) && writer_ == nullptr ? EROFS : 0;
 }
 
-Task<OpenResult> PathOperations::Open(std::string path, int flags, uint32_t mode) const {
+Task<OpenResult> PathOperations::Open(std::string path, int flags, uint32_t mode) {
   if ((flags & ~kSupportedOpenFlags) != 0 || HasFlags(flags, O_ACCMODE) ||
       HasFlags(flags, O_CREAT | O_DIRECTORY)) {
     co_return {EINVAL};
@@ -145,8 +148,9 @@ Task<OpenResult> PathOperations::Open(std::string path, int flags, uint32_t mode
   }
   if (result.error != 0 || writer_ == nullptr) co_return result;
   if (HasFlags(flags, O_TRUNC) && !is_new) {
-    result.error = co_await contents_.Truncate(result.file->number, 0);
+    result.error = co_await contents_.Truncate(result.file->number, 0, std::move(pending_change_));
   } else if (HasFlags(flags, O_CREAT)) {
+    pending_change_.reset();
     result.error = co_await writer_->Sync(result.file->number);
   }
   co_return result;

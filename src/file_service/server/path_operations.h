@@ -27,22 +27,27 @@ struct OpenResult {
 // Checks no permission.
 Task<OpenResult> OpenInode(cleatfs::Mount& mount, cleatfs::InodeNumber number, int flags);
 
-// One request's operation on paths, with the permissions of its user. The caller has confirmed the
-// metadata. Changes complete when they are durable. Not thread-safe.
+// One request's operation on paths, with the permissions of its user. Changes complete when they
+// are durable. Not thread-safe.
 class PathOperations {
  public:
   // `writer` is that of `mount`, or null if the request may change nothing.
+  // `pending_change` is the request's position in the order, or null on a reader.
   PathOperations(cleatfs::Mount& mount, cleatfs::Writer* writer, ContentOperations& contents,
-                 const UserIdentity& user)
-      : mount_(mount), writer_(writer), contents_(contents), user_(user) {}
+                 const UserIdentity& user, ContentOperations::PendingChange pending_change)
+      : mount_(mount),
+        writer_(writer),
+        contents_(contents),
+        user_(user),
+        pending_change_(std::move(pending_change)) {}
 
-  Errno StatPath(const std::string& path, struct stat& attributes) const;
+  Task<Errno> StatPath(std::string path, struct stat& attributes);
   Errno CheckAccess(const std::string& path, uint32_t access_mask) const;
-  Task<Errno> ChangeMode(std::string path, uint32_t mode) const;
-  Task<Errno> Rename(std::string source_path, std::string target_path) const;
-  Task<Errno> Remove(std::string path, bool is_directory) const;
-  Task<Errno> CreateDirectory(std::string path, uint32_t mode) const;
-  Task<OpenResult> Open(std::string path, int flags, uint32_t mode) const;
+  Task<Errno> ChangeMode(std::string path, uint32_t mode);
+  Task<Errno> Rename(std::string source_path, std::string target_path);
+  Task<Errno> Remove(std::string path, bool is_directory);
+  Task<Errno> CreateDirectory(std::string path, uint32_t mode);
+  Task<OpenResult> Open(std::string path, int flags, uint32_t mode);
 
  private:
   ResolvedPath Resolve(const std::string& path, LastSymlink last_symlink) const {
@@ -54,12 +59,13 @@ class PathOperations {
   Errno CheckChange(const ResolvedPath& path) const;
   Errno CheckOpen(const cleatfs::Inode& inode, int flags, bool is_new) const;
   Task<Errno> CreateInode(const ResolvedPath& path, uint32_t mode) const;
-  Task<Errno> FinishChange(cleatfs::InodeNumber number, Task<Errno> change) const;
+  Task<Errno> FinishChange(cleatfs::InodeNumber number, Task<Errno> change);
 
   cleatfs::Mount& mount_;
   cleatfs::Writer* const writer_;
   ContentOperations& contents_;
   const UserIdentity& user_;
+  ContentOperations::PendingChange pending_change_;
 };
 
 }  // namespace cleat::file_service

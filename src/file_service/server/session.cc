@@ -51,10 +51,19 @@ Reply ListEntries(const cleatfs::Metadata& metadata, const cleatfs::Inode& direc
 }  // namespace
 
 Task<Reply> Session::ExecuteRequest(Request request, Buffer shared_data) {
-  const Task<Reply> execution = request.operation >= Operation::kClose
-                                    ? ExecuteFileRequest(request, std::move(shared_data))
-                                    : ExecuteMountRequest(request, std::move(shared_data));
-  const Reply reply = co_await execution;
+  Reply reply;
+  if (request.operation >= Operation::kClose) {
+    reply = co_await ExecuteFileRequest(request, std::move(shared_data));
+  } else if (request.operation >= Operation::kStatPath) {
+    const bool is_writer = mount_.GetWriter() != nullptr;
+    reply = co_await ExecutePathRequest(request, std::move(shared_data));
+    // Later requests would pass one that waited for the lease before it took effect (L3).
+    if (is_writer) {
+      if (const Errno error = co_await mount_.ConfirmMetadata()) reply = {error};
+    }
+  } else {
+    reply = co_await ExecuteMountRequest(request, std::move(shared_data));
+  }
   if (reply.error == 0) co_return reply;
   if (cleatfs::Writer* writer = mount_.GetWriter(); writer != nullptr && reply.error == EIO) {
     if ((co_await writer->CheckNotFenced()).code() == StatusCode::kFenced) co_return {kFencedError};
@@ -82,7 +91,7 @@ Task<Reply> Session::ExecuteMountRequest(Request request, Buffer shared_data) {
           shared_data);
     }
     default:
-      co_return co_await ExecutePathRequest(request, std::move(shared_data));
+      co_return {ENOSYS};
   }
 }
 
@@ -98,11 +107,19 @@ Task<Reply> Session::ExecutePathRequest(Request request, Buffer shared_data) {
   std::string_view shared_bytes = shared_data.view();
   const std::optional<std::string> path = ConsumePath(shared_bytes);
   if (!path) co_return {EINVAL};
-  const PathOperations paths(mount_, GetWriter(request), service_.contents, user_);
+  cleatfs::Writer* const writer = GetWriter(request);
+  ContentOperations::PendingChange pending_change;
+  if (mount_.GetWriter() != nullptr) {
+    pending_change = service_.contents.RegisterChange(kAnyInode);
+    co_await pending_change->WaitForEarlierChanges();
+  } else if (const Errno error = co_await mount_.ConfirmMetadata()) {
+    co_return {error};
+  }
+  PathOperations paths(mount_, writer, service_.contents, user_, std::move(pending_change));
   switch (request.operation) {
     case Operation::kStatPath: {
       struct stat attributes = {};
-      const Errno error = paths.StatPath(*path, attributes);
+      const Errno error = co_await paths.StatPath(*path, attributes);
       co_return {error != 0 ? error : StoreResult(attributes, shared_data)};
     }
     case Operation::kCheckAccess:
@@ -162,6 +179,10 @@ Task<Reply> Session::ExecuteFileRequest(Request request, Buffer shared_data) {
       }
       co_return co_await service_.contents.Read(file->number, request.range.offset,
                                                 std::move(shared_data));
+    case Operation::kSync:
+      if (mount_.GetWriter() == nullptr) co_return {};
+      co_await service_.contents.WaitForChanges(file->number);
+      co_return {co_await mount_.GetWriter()->Sync(file->number)};
     case Operation::kStatFile:
     case Operation::kListDirectory: {
       co_await service_.contents.WaitForChanges(file->number);
@@ -183,7 +204,8 @@ Task<Reply> Session::ChangeFile(Request request, const OpenedFile& file, Buffer 
   if (GetWriter(request) == nullptr) co_return {EROFS};
   ContentOperations& contents = service_.contents;
   if (request.operation == Operation::kTruncate) {
-    co_return {co_await contents.Truncate(file.number, request.range.offset)};
+    co_return {co_await contents.Truncate(file.number, request.range.offset,
+                                          contents.RegisterChange(file.number))};
   }
   if (request.operation == Operation::kAllocate) {
     co_return {co_await contents.Allocate(file.number, request.mode, request.range)};

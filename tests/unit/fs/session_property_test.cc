@@ -54,6 +54,24 @@ class SessionPropertyRun {
     CheckFile(random_.DrawBool() ? *reader_ : *writer_, DrawPath());
   }
 
+  // The first request of each pair stands for that of a process that is then killed.
+  void CheckRequestsAfterDeath() {
+    const Request open{.operation = Operation::kOpen, .flags = O_RDWR | O_CREAT | O_TRUNC};
+    const uint64_t handle = CallWithPath(*writer_, open, "a").value;
+    system_.scheduler.RunFor(2 * kCacheLeaseDuration);
+    Task<Reply> truncation = StartWithPath(*writer_, open, "a");
+    const Reply write = CallWithPath(*writer_, {.operation = Operation::kWrite, .handle = handle});
+    EXPECT_EQ(system_.Run(std::move(truncation)).error, 0);
+    EXPECT_EQ(CallWithPath(*writer_, {.operation = Operation::kRead, .handle = handle}).value,
+              write.value);
+
+    Task<Reply> rename = StartWithPath(*writer_, {.operation = Operation::kRename}, {"a\0b", 3});
+    EXPECT_EQ(CallWithPath(*writer_, {.operation = Operation::kSync, .handle = handle}).error, 0);
+    rename = {};
+    PromoteReader();
+    EXPECT_EQ(CallWithPath(*writer_, {.operation = Operation::kCheckAccess}, "b").error, 0);
+  }
+
  private:
   struct TestPath {
     std::string text;
@@ -71,9 +89,13 @@ class SessionPropertyRun {
         executor_);
   }
 
-  Reply CallWithPath(TestDaemon& daemon, const Request& request, std::string paths = {}) {
+  static Task<Reply> StartWithPath(TestDaemon& daemon, const Request& request, std::string paths) {
     paths.resize(paths.size() + sizeof(FileCapability));
-    return system_.Run(daemon.session.ExecuteRequest(request, Buffer::CopyFrom(paths)));
+    return daemon.session.ExecuteRequest(request, Buffer::CopyFrom(paths));
+  }
+
+  Reply CallWithPath(TestDaemon& daemon, const Request& request, std::string paths = {}) {
+    return system_.Run(StartWithPath(daemon, request, std::move(paths)));
   }
 
   // Returns 0 if there is none.
@@ -195,6 +217,10 @@ TEST(SessionPropertyTest, RepliesAreDurableAndVisible) {
     SessionPropertyRun run(seed);
     for (int step = 0; step < 80 && !HasFailure(); ++step) run.RunStep();
   }
+}
+
+TEST(SessionPropertyTest, LaterRequestsFollowThoseOfKilledProcess) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) SessionPropertyRun(seed).CheckRequestsAfterDeath();
 }
 
 TEST(PathResolverTest, FollowsOnlyLinksWithinTheVolume) {
