@@ -33,6 +33,7 @@ reuse of its space. So the writer leaves the orphan in the metadata, which chang
 | A journaled flag, which a reader with `O_RDWR` asks the writer to clear | Chosen. Its cost is a refused open after a writer has died with the flag set, until the next writer or a promotion |
 
 The flag is the parity of a counter in a field that 0.2.0 preserves. A plain bit would not do: a read fetches its data before the journal, and would miss a whole period of write-behind between the two.
+At first, zero meant write-through, and an independent test (model-run) got stale reads beside a writer of 0.2.0. Zero now counts as set. Such a writer after a newer one (K431) would need the flag to name its writer epoch.
 
 ## Promotion
 
@@ -41,7 +42,7 @@ The kernel must list a reader as `rw`, so a remount cannot be the signal; `cleat
 | State | Handling |
 | --- | --- |
 | Its size of a file, at which it appends without a request | Open files are made exact first. Any other needs a new attribute reply before its next open |
-| Passthrough, which all opens of an inode must share | Writes to the backing file are served too. Later opens name it, but override it with `FOPEN_DIRECT_IO`. So do opens for appending, because that file has 2 PiB |
+| Passthrough, which all opens of an inode must share | Writes to the backing file are served too. Later opens name it, but override it with `FOPEN_DIRECT_IO`. So do write-only opens, because an append to that file would start at 2 PiB. Extending that to `O_RDWR` with `O_APPEND` gave `sendfile` a false end of file, so those appends fail |
 | `ENOSYS` for `FUSE_FLUSH`, after which it sends none | A reader now answers each, or `close` would sync nothing after a promotion |
 
 Twenty promotions in a row, beside killed and paused writers in turn, took 0.30 to 0.35 s each and kept every append (one file, a default cluster on tmpfs, a busy machine). The lease takes 0.25 s of that.

@@ -36,7 +36,7 @@ void InodeTable::MarkModified(InodeNumber number) {
 void InodeTable::SetWriteBehindFlag(bool is_set) {
   if (metadata_.HasWriteBehindFlag() == is_set) return;
   Attributes attributes = metadata_.GetInode(kRootInode).attributes;
-  ++attributes.write_mode_change_count;
+  attributes.write_mode_change_count += attributes.write_mode_change_count == 0 ? 2 : 1;
   Transaction transaction;
   transaction.PutInode(kRootInode, attributes);
   Commit(transaction, {});

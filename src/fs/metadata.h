@@ -44,7 +44,10 @@ class Metadata {
   uint32_t GetWriteModeChangeCount() const {
     return GetInode(kRootInode).attributes.write_mode_change_count;
   }
-  bool HasWriteBehindFlag() const { return GetWriteModeChangeCount() % 2 != 0; }
+  // Set until a writer has cleared it, because release 0.2.0 writes behind without setting it.
+  bool HasWriteBehindFlag() const {
+    return GetWriteModeChangeCount() == 0 || GetWriteModeChangeCount() % 2 != 0;
+  }
   uint64_t GetAllocatedBytes() const { return allocated_bytes_; }
   uint64_t GetDumpBytes() const { return dump_bytes_; }
 

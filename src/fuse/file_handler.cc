@@ -59,14 +59,13 @@ void FileHandler::ReleaseHandle(InodeNumber number, FileHandle handle) {
   context_.writer->GetLocks().ReleaseHandle(number, handle);
 }
 
-// The backing file is too large for an open without O_LARGEFILE, and for appends.
+// The backing file is too large for an open without O_LARGEFILE, and for appends. A file that can
+// be read needs it nonetheless, so its appends fail with EFBIG.
 PassthroughMode FileHandler::ChoosePassthroughMode(InodeNumber number, int open_flags) const {
   using enum PassthroughMode;
   if (backing_file_ == nullptr || (open_flags & kLargeFileFlag) == 0) return kNone;
   if (context_.writer != nullptr) return passthrough_inodes_.contains(number) ? kNominal : kNone;
-  const int access = open_flags & O_ACCMODE;
-  return access == O_RDONLY || (access == O_RDWR && (open_flags & O_APPEND) == 0) ? kFull
-                                                                                  : kNominal;
+  return (open_flags & O_ACCMODE) == O_WRONLY ? kNominal : kFull;
 }
 
 Task<Errno> FileHandler::Open(fuse_req_t request, InodeNumber number, fuse_file_info file) {

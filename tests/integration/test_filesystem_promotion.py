@@ -24,7 +24,7 @@ MOUNT_HELPER = Path(__file__).parents[2] / "deploy/mount.cleat"
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_promotion_keeps_open_files(shared_cluster, volume, writer, launcher, fault):
     flags_by_name = {"table": os.O_RDWR, "direct": os.O_RDWR | os.O_DIRECT, "deleted": os.O_RDWR,
-                     "grown": os.O_WRONLY | os.O_APPEND, "shrunk": os.O_RDWR | os.O_APPEND}
+                     "grown": os.O_WRONLY | os.O_APPEND, "shrunk": os.O_WRONLY | os.O_APPEND}
     for name in [*flags_by_name, "closed"]:
         write_durably(writer.path / name, b"old")
     (writer.path / "a/b").mkdir(parents=True)
@@ -90,6 +90,21 @@ def test_reader_that_refuses_calls_can_be_promoted(cluster):
         cluster.run("promote", reader.path)
         assert os.pread(table, 4, 0) == b"data"
         assert get_errno(os.pread, deleted, 4, 0) == errno.ESTALE
+
+
+def test_appending_descriptor_reports_no_false_end_of_file(writer, reader, directory):
+    if "passthrough is unavailable" in reader.log.read_text():
+        pytest.skip("needs FUSE passthrough")
+    with (open_descriptor(writer.path / "log") as log,
+          open_descriptor(reader.path / "log", os.O_RDWR | os.O_APPEND) as source,
+          open_descriptor(directory / "copy") as target):
+        for offset in range(20):
+            os.write(log, b"x")
+            os.fsync(log)
+            try:
+                assert os.sendfile(target, source, offset, 1) == 1
+            except OSError as error:
+                assert error.errno == errno.EINVAL
 
 
 def test_promotion_needs_a_mount_point_and_its_owner(shared_cluster, writer, reader):

@@ -128,7 +128,11 @@ def read_into_buffers(descriptor, buffers, offset):
     """Use one buffer if the mount refuses the call, as it must if the kernel splits a page."""
     length = sum(map(len, buffers))
     try:
-        assert os.preadv(descriptor, buffers, offset) == length
+        read_bytes = os.preadv(descriptor, buffers, offset)
+        if read_bytes < length:  # Only a later part was refused. The split depends on addresses.
+            assert len(buffers) > 64 and read_bytes > 0 and (offset + read_bytes) % PAGE_BYTES == 0
+            return b"".join(buffers)[:read_bytes] + os.pread(
+                descriptor, length - read_bytes, offset + read_bytes)
         return b"".join(buffers)
     except OSError as error:
         assert error.errno == errno.EINVAL and len(buffers) > 64

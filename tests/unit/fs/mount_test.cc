@@ -112,6 +112,18 @@ TEST_F(MountTest, ReaderIsRefusedBesideWriterThatHasMissedItsState) {
   ScanFile(*replica_);
 }
 
+TEST_F(MountTest, ReadWriteOpenIsRefusedBesideWriterThatDeclaresNoMode) {
+  FakeVolume volume(scheduler, storage, /*is_writer=*/true);
+  ASSERT_TRUE(
+      Run(FormatVolume(volume, {.file_system_id = 2, .region_bytes = kMinRegionBytes})).ok());
+  RestartWriter();  // Serves no readers, as in release 0.2.0.
+  const InodeNumber file = CreateFile("file", "data");
+  replica_ = OpenMount(AccessMode::kReader);
+  EXPECT_EQ(Run(replica_->OpenFile(file, /*is_read_write=*/true)), EROFS);
+  primary_ = OpenMount(AccessMode::kWriter);
+  EXPECT_EQ(Run(replica_->OpenFile(file, /*is_read_write=*/true)), 0);
+}
+
 TEST_F(MountTest, PromotionKeepsDeletedOpenFileAndCallsInProgress) {
   ASSERT_EQ(Run(replica_->OpenFile(file_, /*is_read_write=*/true)), 0);
   RemoveFile();
