@@ -9,6 +9,7 @@ import pytest
 
 from harness.command import BUILD_DIRECTORY, COMMAND_TIMEOUT_S, REPOSITORY, run_program
 from harness.file_daemon import serve_files
+from harness.prometheus import find_free_address
 
 PROGRAMS = BUILD_DIRECTORY / "bin"
 CASES = [".".join(match) for name in ("file_api", "file_protocol", "pfsd") for match in re.findall(
@@ -34,7 +35,8 @@ def test_file_library(shared_cluster, volume, case):
 @pytest.mark.sanitizers
 def test_example_across_a_restart_of_the_daemon(shared_cluster, volume):
     for line_count in (1, 2):
-        with (serve_files(shared_cluster.config, volume, "--metrics-listen=127.0.0.1:0") as daemon,
+        with (serve_files(shared_cluster.config, volume,
+                          "--metrics-listen", find_free_address()) as daemon,
               socket.socket(socket.AF_UNIX) as idle_socket):
             idle_socket.connect(str(daemon.socket))
             result = run_program(PROGRAMS / "append_to_log", daemon.socket)

@@ -101,7 +101,7 @@ class Deployment:
 
 
 def test_installed_cluster_runs_the_examples(prefix, directory, monkeypatch):
-    assert len(list(prefix.glob("lib/systemd/system/cleat-*.service"))) == 5
+    assert len(list(prefix.glob("lib/systemd/system/cleat-*.service"))) == 6
     assert "usage" in run_program(prefix / "sbin/mount.cleat", check=False).stderr
     run_program(prefix / "bin/cleat-guard", "--help")
     commands = build_examples(prefix, directory)
