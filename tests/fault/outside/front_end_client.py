@@ -306,7 +306,7 @@ class Workload:
              for index, offset, _ in writes], pauses_server=self._random.random() < 0.5)
         for index, _, start_us in writes:
             self._record_event("result", index, start_us, get_time_us(), 0, STATUS_TIMEOUT)
-        if self._random.random() < 0.5:
+        if self._random.random() < 0.5 and isinstance(front_end, NbdFrontEnd):
             front_end.open_connection()
         # In reverse, so that the first overwrite meets the last queued write. The pages that are
         # not overwritten show whether the queued writes were applied.
