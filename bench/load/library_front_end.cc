@@ -6,6 +6,12 @@
 #include "base/product_limits.h"
 #include "load/front_end.h"
 
+// The libcleat.so of 0.2.0 has no file API. Calls are bound lazily, but the addresses of these
+// deleters are resolved at startup.
+#pragma weak cleat_close_file
+#pragma weak cleat_destroy_file_queue
+#pragma weak cleat_detach_filesystem
+
 namespace cleat::bench {
 namespace {
 
