@@ -1,6 +1,6 @@
 # The runs behind the performance page
 
-[docs/performance.md](../docs/performance.md) has the medians and the method. [release-figures.md](release-figures.md) has the runs of 0.1.0.
+These runs were published with 0.2.0. [docs/performance.md](../docs/performance.md) has the method and the current figures. [release-figures.md](release-figures.md) has the runs of 0.1.0.
 
 The *wait* is the total time for which the vCPUs waited for the host during a series. Each list has every run, in order.
 
