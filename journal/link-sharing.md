@@ -38,3 +38,13 @@ The cost on an unlimited loopback, with `cleat bench`, 512 KiB at depth 8, on tm
 
 A window keeps the link busy, so some queue stays: at least 24 KiB for each connection. A p99 under 1 ms on 1 Gbit/s would need pacing below the link's rate.
 The load sweep models fair-queueing links and uses no window, so K24 is unchanged.
+
+## K29 returned on a busy machine
+
+`test_overload_causes_failovers` failed in some runs when CPU time was short. Temporary logs showed three faults:
+
+- A probe that waits behind fetches counts as answered while the link is busy and advances. Busy meant 16 KiB in the socket. With a window, the socket was often empty while
+  up to 76 MB waited in the process, and the silence reached 927 ms of the allowed 1 s. `TcpChannel::SampleTransfer` now counts both queues.
+- A settled chunk stopped polling with such a probe unanswered, so the link's progress was not counted, for up to 868 ms. It now polls while over 4 MiB are queued.
+- The controller took the latency of bulk log writes for a slow disk, and moved 12 primaries. Under a bulk load, only log writes over 1 s now count. A limit of 50 ms
+  still failed in one run of six. So a slow disk that logs only bulk records is no longer found by comparison with other nodes.

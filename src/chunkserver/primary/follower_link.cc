@@ -168,6 +168,11 @@ void FollowerLink::SendProbe(CheckpointLimits limits, bool is_urgent, FloorTerms
 }
 
 bool FollowerLink::IsSettled(Seq last_seq, CheckpointLimits limits) const {
+  // Only Poll counts the progress of the fetches that precede an unanswered probe.
+  if (GetChannel(Lane::kRepair)->GetQueuedBytes() > kMinPrimarySendRate * (kStallTimeout / 1s) &&
+      progress_.GetSilence(context_.Now()) > 0ns) {
+    return false;
+  }
   return IsInSync() && status_.contiguous_seq >= last_seq && KnowsLimits(limits) &&
          status_.is_low_on_space == 0;
 }

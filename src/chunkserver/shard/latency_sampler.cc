@@ -10,6 +10,27 @@ constexpr Duration kMinSampleInterval = 10ms;
 constexpr Duration kMaxSampleInterval = 100ms;
 constexpr uint64_t kUsualRequestBytes = 32 * kKiB;
 
+// Detects a log whose recent records exceed kMaxSmallPayloadBytes on average.
+class BulkLogDetector {
+ public:
+  // Both arguments are totals since the start of the shard.
+  void AddSample(uint64_t log_bytes, uint64_t record_count) {
+    const auto excess_bytes =
+        static_cast<int64_t>(log_bytes - kMaxSmallPayloadBytes * record_count);
+    const int64_t added_bytes = excess_bytes - std::exchange(total_excess_bytes_, excess_bytes);
+    recent_excess_bytes_ -= recent_excess_bytes_ / kDecaySampleCount;
+    recent_excess_bytes_ = std::max<int64_t>(recent_excess_bytes_ + added_bytes, 0);
+  }
+  bool HasBulkLoad() const { return recent_excess_bytes_ >= kMinExcessBytes; }
+
+ private:
+  static constexpr int64_t kDecaySampleCount = 64;
+  static constexpr int64_t kMinExcessBytes = 4 * kMiB;
+
+  int64_t total_excess_bytes_ = 0;
+  int64_t recent_excess_bytes_ = 0;
+};
+
 }  // namespace
 
 void LatencySampler::SetPeers(std::vector<Member> peers) {
@@ -50,6 +71,7 @@ proto::LatencyReport LatencySampler::TakeReport() {
 
 Task<> LatencySampler::SamplePeriodically() {
   Duration interval = kMaxSampleInterval;
+  BulkLogDetector bulk_detector;
   for (uint64_t previous_bytes = 0; !peers_.empty();) {
     // Random, so that no periodic stall stays between the samples.
     const Duration delay = interval / 2 + Duration(context_.runtime.random() % interval.count());
@@ -63,7 +85,9 @@ Task<> LatencySampler::SamplePeriodically() {
     // The log of a hung disk may be idle.
     const Duration disk_latency =
         context_.is_disk_stalled ? kDiskStallTimeout : stats.current_write_latency;
-    if (disk_latency > 0ns) {
+    bulk_detector.AddSample(stats.log_bytes_written, context_.metrics.log_latency.GetTotalCount());
+    // A bulk load delays the log writes of a healthy disk too, so only a stall counts (K29).
+    if (disk_latency > (bulk_detector.HasBulkLoad() ? kStallTimeout : 0ns)) {
       LatencyHistogram::RecordSample(*report_.mutable_disk_counts(), disk_latency);
     }
     ProbeNextPeer();

@@ -36,8 +36,12 @@ class TcpNetwork::TcpChannel : public Channel,
            (offloaded_ ? offloaded_->GetQueuedBytes() : 0);
   }
   TransferCounters SampleTransfer() final {
-    if (offloaded_) return offloaded_->SampleTransfer();
-    return connection_ ? connection_->SampleTransfer() : TransferCounters();
+    if (!IsConnected()) return {};
+    TransferCounters sample =
+        offloaded_ ? offloaded_->SampleTransfer() : connection_->SampleTransfer();
+    // A SendWindow keeps the backlog here, so the socket of a busy link is often empty (K29).
+    sample.unacknowledged_bytes += GetQueuedBytes();
+    return sample;
   }
   const PeerIdentity& GetPeer() const final { return peer_; }
 
