@@ -20,7 +20,7 @@ def kill_primary(nemesis: Nemesis) -> None:
 def delay_exit_report(nemesis: Nemesis) -> None:
     """The failover gets no report. It arrives when the chunkserver's next process is running."""
     name = nemesis.pick_chunk().primary
-    (watcher_id,) = list_child_process_ids(nemesis.cluster.get_process_id(name))
+    watcher_id, _ = list_child_process_ids(nemesis.cluster.get_process_id(name))
     nemesis.count_fault("pause_watcher", name)
     os.kill(watcher_id, signal.SIGSTOP)
     with nemesis.stop_nodes(name):

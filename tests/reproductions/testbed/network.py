@@ -12,6 +12,7 @@ from typing import Iterable, Iterator
 
 from harness.command import run_program
 from testbed.cluster import Cluster, get_group_id
+from testbed.conditions import wait_until_ready
 from testbed.units import KIB
 
 CLIENT_NAMES = ("writer", "reader", "nbd")
@@ -110,6 +111,9 @@ class Network:
             f"tcp flags & (syn | ack) == syn ct mark set meta skgid map {{ {marks} }}"])
         for node in nodes:
             cluster.start_child_node(node.name)
+        # A cluster without volumes is healthy before its chunkservers have registered again.
+        for name in cluster.list_names("chunkserver"):
+            wait_until_ready(cluster, name)
         cluster.wait_until_healthy()
 
     def match_packets(self, sender: str, receiver: str) -> list[str]:
