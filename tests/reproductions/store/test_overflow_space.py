@@ -39,7 +39,7 @@ def test_overflow_files_block_their_own_copy():
     wait_for_copy_start(cluster, lagging)
     cluster.kill_node(other)
     volume.write_checked(0, bytes(BLOCK_SIZE))
-    assert "acknowledging writes above" in cluster.read_log(lagging)
+    assert poll_until(lambda: "acknowledging writes above" in cluster.read_log(lagging))
     cluster.start_child_node(other)
     wait_until_ready(cluster, other)
     remove_bandwidth_limits()
