@@ -1,36 +1,54 @@
-# A file library with no kernel in its path
+# The file library
 
-**Problem.** A mount adds a FUSE round trip to each call. A database such as PolarDB also has many forked processes, and a volume has only one writer.
+PolarDB's processes must share one writer, and a mount adds the kernel's request path to every commit.
+[The README](../src/file_service/README.md) has the rules of the result.
 
-**Decision.** One daemon, `cleat files`, runs the same `src/fs` as a mount. Processes reach it through rings in shared memory, and a Unix socket
-wakes either side and reports its death. `libpfsd` is a second thin interface over the same client. [The rules](../src/file_service/README.md) are beside the code.
-No other design is recorded as measured.
+## Options
+
+Only the chosen designs were built.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Who serves the library | A daemon of its own | A mount: its kernel caches names and sizes, which the library's changes would make stale |
+| How the daemon notices a request | One byte on the channel's socket, which also reports death | Polling all rings: that saves a system call, but could start a dead process's request after its successor's |
+| Files after `fork` | The child reopens them with a signed capability | Shared channels: a child would keep its dead parent's files open |
+| Who promotes | The database, by a mount or remount for writing | The service at its start: a restart would fence the new primary |
+
+[K440 to K442](bugs/k440-requests-of-killed-process.md) were wrong guesses of the first version.
 
 ## The cost of a commit
 
-Blocking writes to a volume and to a file, in alternating runs on a busy machine. The p50 in µs:
+`cleat-file-commit`, reference profile, alternating runs on 12 cores of a busy machine. The figures are each run's p50 in µs.
 
 | Load | Volume | File |
 | --- | --- | --- |
-| Back to back, default size | 234, 236, 230, 233, 230 | 235, 236, 234, 244, 238 |
-| Back to back, 16 KiB | 267, 270, 278 | 284, 278, 288 |
-| One every 1 ms | 522, 499, 336 | 723, 333, 358 |
-| One every 30 ms | 2,204, 2,197 | 2,446, 2,364 |
+| 4 KiB, no pause | 234, 236, 230, 233, 230 | 235, 236, 234, 244, 238 |
+| 16 KiB, no pause | 267, 270, 278 | 284, 278, 288 |
+| 4 KiB, `--interval-us 1000` | 522, 499, 336 | 723, 333, 358 |
+| 4 KiB, `--interval-us 30000` | 2,204, 2,197 | 2,446, 2,364 |
 
-Back to back, the library adds at most 17 µs, against a target of 20. The paced runs are mostly noise, but suggest about 200 µs when both sides sleep.
-[On an idle machine](figures-of-0.3.0.md), one database's commit p99 was 1.04 and 1.35 ms, which misses the target of 0.8.
+The target of 20 µs holds for commits without a pause. At 1 ms the noise hides the difference.
+A light load misses it by about 200 µs, probably because that caller sleeps and the volume's polls.
+
+T16 is not shown to be met. In three runs of 5 s (`bench/compare.py --workload t16 --volumes 1 --chunks 12 --rates 0`), the commit p99 was
+36, 31 and 30 ms with `--interface file_library`, and then 11, 10 and 10 ms with `c_api`. The generator itself was 6 to 9 ms late.
+The library's side made over 70 context switches for each write, against 2 to 5. The cause is not known.
 
 ## PolarDB
 
-Unmodified PolarDB for PostgreSQL 15 ran a primary and five read-only nodes, once through `libpfsd` and once through mounts, on tmpfs on a busy machine.
-pgbench ran without faults, while chunkservers were killed, and under a limit of 3,000 IOPS, for 15 s each (8 s through mounts). The balances agreed on every node,
-though each read-only node was checked only a few times. Twenty promotions followed, beside writers that were killed or paused in turn.
+Unmodified PolarDB for PostgreSQL 15 ran one primary and five read-only nodes on one busy machine, with the cluster on tmpfs and polling off.
+pgbench had scale 5 and 8 clients, with `shared_buffers = 32MB`. Each read-only node checked that the four tables' sums agree,
+once or twice during each load and again after it. Every check passed.
 
-| Interface | Storage's part of a promotion | Acknowledged commits | Lost |
-| --- | --- | --- | --- |
-| `libpfsd` | 0.26 to 0.27 s | 63,320 | 0 |
-| Mounts | 0.28 to 0.31 s | 59,691 | 0 |
+| | `libpfsd` (loads of 15 s) | Mounts with `file-dio://` (8 s) |
+| --- | --- | --- |
+| Transactions/s: no faults; chunkservers killed; 3,000 IOPS | 1,111; 733; 197 | 576; 870; 201 |
+| Chunkservers killed | 2 | 1 |
+| Storage's part of 20 promotions, half beside a killed and half beside a paused writer | 0.257 to 0.271 s | 0.278 to 0.314 s |
+| The whole promotion | 0.35 to 0.54 s | 0.36 to 0.52 s |
+| Acknowledged commits lost | 0 of 63,320 | 0 of 59,691 |
 
-## Failures
+The two columns are single runs of different builds, so their rates do not compare the interfaces.
+The library's runs, here and above, preceded the writer's cache. The other read-only nodes were set up again after each promotion.
 
-An independent test (model-run) found [a lost write, a false sync and a promise that was too wide](bugs/k440-requests-of-killed-process.md).
+A read-only node needed 10 to 25 s for one check of 500,000 rows under load. That was not profiled.
