@@ -15,7 +15,7 @@ from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.conditions import wait_for_empty_logs, wait_for_idle_disks, wait_until_ready
 from testbed.disks import FaultyDisk
 from testbed.metadata import back_up_metadata, restore_metadata
-from testbed.outcome import IS_CONTROL, START_TIME, check_outcome, log_step
+from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.store_files import (
     TABLE_SIZE, compute_crc32c, corrupt_block, find_image, find_pattern, flip_bit, get_log_path,
     read_file_range, wait_for_checkpoint, write_file_range)
@@ -77,9 +77,7 @@ def test_replaced_image_is_not_noticed():
     volume.write_checked(0, expected)
     wait_for_idle_disks(cluster)
     cluster.restart_nodes([name])
-    while (primary := cluster.get_primary()) != name and time.monotonic() - START_TIME < 90:
-        cluster.restart_nodes([primary])
-    assert primary == name, "the node did not become the primary"
+    cluster.restart_until_primary(name)
     status, data = volume.read_range(0, MIB)
     check_outcome(
         data == expected,
@@ -470,11 +468,7 @@ def test_lost_table_write_after_crash():
     write_file_range(image, BLOCK_SIZE, old_sector)
     cluster.try_start_node(faulty)
     cluster.wait_until_healthy()
-    for _ in range(10):
-        if (primary := cluster.get_primary()) == faulty:
-            break
-        cluster.restart_nodes([primary])
-    assert primary == faulty, f"{faulty} did not become the primary"
+    cluster.restart_until_primary(faulty)
     status, data = volume.read_range(2 * MIB + 32 * KIB, len(expected))
     result = (
         status

@@ -160,6 +160,17 @@ class Cluster(harness.cluster.Cluster):
             self.try_start_node(name)
             self.wait_until_healthy()
 
+    def restart_until_primary(self, name: str) -> None:
+        """Restart each primary until `name` succeeds one. A node that was slow is passed over for
+        30 s, and for 60 s after a relapse."""
+        def replace_other_primary() -> bool:
+            if (primary := self.get_primary()) != name:
+                self.restart_nodes([primary])
+            return primary == name
+
+        assert poll_until(replace_other_primary, 90), (
+            f"{name} did not become the primary: {self.get_status_text()}")
+
     def start_child_node(self, name: str, launcher: Sequence[Argument] = (),
                          program: Argument = CLEAT) -> None:
         """Start a node in the group `get_group_id(name)`, and do not wait for it."""
