@@ -32,8 +32,11 @@ reuse of its space. So the writer leaves the orphan in the metadata, which chang
 | A lease on write-behind | Rejected: under a volume limit, returned writes can outlast any lease |
 | A journaled flag, which a reader with `O_RDWR` asks the writer to clear | Chosen. Its cost is a refused open after a writer has died with the flag set, until the next writer or a promotion |
 
-The flag is the parity of a counter in a field that 0.2.0 preserves. A plain bit would not do: a read fetches its data before the journal, and would miss a whole period of write-behind between the two.
-At first, zero meant write-through, and an independent test (model-run) got stale reads beside a writer of 0.2.0. Zero now counts as set. Such a writer after a newer one (K431) would need the flag to name its writer epoch.
+The flag was the parity of a counter in a field that 0.2.0 preserves. A plain bit would not do: a read fetches its data before the journal, and would miss a whole period of write-behind between the two.
+At first, zero meant write-through, and an independent test (model-run) got stale reads beside a writer of 0.2.0. Counting zero as set still missed such a writer after a newer one (K431).
+So the flag is now the epoch of the writer that has cleared it, and the counter only counts. Read responses already carried the last fence's epoch, in 0.2.0 too, so no request was added.
+The cost: a reader with `O_RDWR` waits from a new writer's fence to its first journal entry, at least the lease of 250 ms, and is refused if that open fails.
+Rejected: a new format version would also exclude the readers of 0.2.0. An orphan as the flag, which 0.2.0 deletes at its open, would leave a window, because that deletion is not awaited.
 
 ## Promotion
 

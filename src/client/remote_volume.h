@@ -30,6 +30,7 @@ class RemoteVolume final : public Volume {
 
   VolumeId GetId() const override { return router_.GetVolumeId(); }
   WriterEpoch GetWriterEpoch() const override { return writer_epoch_; }
+  WriterEpoch GetObservedWriterEpoch() const override { return router_.GetObservedWriterEpoch(); }
   uint64_t GetSizeBytes() const override { return router_.GetSizeBytes(); }
   Task<Status> RefreshSize(Duration timeout) override { return router_.RefreshSize(timeout); }
   uint64_t GetMaxWriteBytes() const override { return router_.GetMaxWriteBytes(); }

@@ -56,7 +56,8 @@ void Router::StartUnthrottledCall(PrimaryCall& call, uint64_t chunk_index, Reque
   chunks_[chunk_index].StartCall(call, shape, waits);
 }
 
-Status Router::CheckWriterEpoch(WriterEpoch chunk_epoch) const {
+Status Router::CheckWriterEpoch(WriterEpoch chunk_epoch) {
+  observed_writer_epoch_ = std::max(observed_writer_epoch_, chunk_epoch);
   if (writer_epoch_ == 0 || chunk_epoch <= writer_epoch_) return {};
   return {StatusCode::kFenced, "writer epoch {} was fenced by writer epoch {}", writer_epoch_,
           chunk_epoch};

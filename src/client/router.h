@@ -40,7 +40,9 @@ class Router final : private PrimaryCaller::Listener {
   void AddQueueTime(Duration time) { waits_.Add(ClientWait::kQueue, time); }
 
   // Fails with kFenced if this is a writer, and `chunk_epoch` is that of a later one.
-  Status CheckWriterEpoch(WriterEpoch chunk_epoch) const;
+  Status CheckWriterEpoch(WriterEpoch chunk_epoch);
+  // The highest `chunk_epoch` so far.
+  WriterEpoch GetObservedWriterEpoch() const { return observed_writer_epoch_; }
   // Returns the result for PrimaryCall::AcceptResponse. See AcknowledgedRecords.
   Result<Duration> RecordAcknowledgment(uint64_t chunk_index, const WriteResponse& response);
   // By chunk index.
@@ -85,6 +87,7 @@ class Router final : private PrimaryCaller::Listener {
   VolumeId volume_id_;
   uint64_t cluster_id_ = 0;  // Zero until a controller has named it.
   WriterEpoch writer_epoch_;
+  WriterEpoch observed_writer_epoch_ = 0;
   uint64_t size_bytes_ = 0;
   // The lowest reported value: a new leader has not heard from every node yet.
   uint64_t max_write_bytes_ = kMaxRequestBytes;

@@ -56,6 +56,8 @@ class Volume {
   virtual VolumeId GetId() const = 0;
   // Zero for a reader.
   virtual WriterEpoch GetWriterEpoch() const = 0;
+  // The highest epoch of any writer whose fence a completed read has reported.
+  virtual WriterEpoch GetObservedWriterEpoch() const { return GetWriterEpoch(); }
   // The last known size. A request beyond it asks the controller before it fails (kOutOfRange).
   virtual uint64_t GetSizeBytes() const = 0;
   virtual Task<Status> RefreshSize(Duration timeout = kDefaultRequestTimeout) = 0;

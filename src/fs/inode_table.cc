@@ -33,10 +33,11 @@ void InodeTable::MarkModified(InodeNumber number) {
   inodes_with_unsaved_times_.insert(number);
 }
 
-void InodeTable::SetWriteBehindFlag(bool is_set) {
-  if (metadata_.HasWriteBehindFlag() == is_set) return;
+void InodeTable::SetWriteThroughEpoch(WriterEpoch epoch) {
+  if (metadata_.GetWriteThroughEpoch() == epoch) return;
   Attributes attributes = metadata_.GetInode(kRootInode).attributes;
-  attributes.write_mode_change_count += attributes.write_mode_change_count == 0 ? 2 : 1;
+  attributes.truncation_count = epoch;
+  ++attributes.write_mode_change_count;
   Transaction transaction;
   transaction.PutInode(kRootInode, attributes);
   Commit(transaction, {});

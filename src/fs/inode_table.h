@@ -21,7 +21,7 @@ class InodeTable {
   void Commit(const Transaction& transaction, std::initializer_list<InodeNumber> inodes);
   // Sets the modification time in memory only.
   void MarkModified(InodeNumber number);
-  void SetWriteBehindFlag(bool is_set);
+  void SetWriteThroughEpoch(WriterEpoch epoch);
   void DeleteIfUnused(InodeNumber number);
   // DeleteIfUnused then only lists an orphan as retained, because a reader may have it open.
   void EnableOrphanRetention() { retains_orphans_ = true; }

@@ -5,6 +5,7 @@
 #include <map>
 #include <string>
 
+#include "base/ids.h"
 #include "base/status.h"
 #include "fs/extent_map.h"
 #include "fs/records.h"
@@ -44,9 +45,9 @@ class Metadata {
   uint32_t GetWriteModeChangeCount() const {
     return GetInode(kRootInode).attributes.write_mode_change_count;
   }
-  // Set until a writer has cleared it, because release 0.2.0 writes behind without setting it.
-  bool HasWriteBehindFlag() const {
-    return GetWriteModeChangeCount() == 0 || GetWriteModeChangeCount() % 2 != 0;
+  // The epoch of the writer that has declared that it writes through (F3), or zero.
+  WriterEpoch GetWriteThroughEpoch() const {
+    return GetInode(kRootInode).attributes.truncation_count;
   }
   uint64_t GetAllocatedBytes() const { return allocated_bytes_; }
   uint64_t GetDumpBytes() const { return dump_bytes_; }

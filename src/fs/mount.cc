@@ -95,8 +95,8 @@ Task<ReadResult> Mount::Read(InodeNumber number, ByteRange range) {
 
 Task<ReadResult> Mount::ReadAsReader(std::shared_ptr<ReaderParts> parts, InodeNumber number,
                                      ByteRange range) {
-  const auto may_miss_writes = [this] {
-    return read_write_file_count_ > 0 && GetMetadata().HasWriteBehindFlag();
+  const auto may_miss_writes = [&] {
+    return read_write_file_count_ > 0 && !parts->reader->IsWriteThrough();
   };
   while (!writer_) {
     if (may_miss_writes()) {
@@ -107,8 +107,8 @@ Task<ReadResult> Mount::ReadAsReader(std::shared_ptr<ReaderParts> parts, InodeNu
     const uint32_t mode_change_count = GetMetadata().GetWriteModeChangeCount();
     ReadResult result = co_await parts->reader->Read(number, range);
     if (writer_) break;
-    if (result.error != 0 || read_write_file_count_ == 0 ||
-        GetMetadata().GetWriteModeChangeCount() == mode_change_count) {
+    if (result.error != 0 ||
+        (!may_miss_writes() && GetMetadata().GetWriteModeChangeCount() == mode_change_count)) {
       co_return result;
     }
   }
@@ -123,7 +123,7 @@ Task<Usage> Mount::GetUsage() {
 }
 
 Task<Errno> Mount::OpenFile(InodeNumber number, bool is_read_write) {
-  if (!writer_ && is_read_write && GetMetadata().HasWriteBehindFlag()) {
+  if (!writer_ && is_read_write && !reader_parts_->reader->IsWriteThrough()) {
     const Errno error = co_await RefreshReader(reader_parts_, /*needs_write_through=*/true);
     if (error != 0) co_return error;
   }

@@ -13,6 +13,11 @@ Task<Result<std::unique_ptr<Reader>>> Reader::Open(Volume& volume) {
 Reader::Reader(Volume& volume)
     : FileSystem(volume), journal_(volume), refresh_([this] { return RefreshJournal(); }) {}
 
+bool Reader::IsWriteThrough() const {
+  const WriterEpoch epoch = GetMetadata().GetWriteThroughEpoch();
+  return epoch != 0 && epoch == GetVolume().GetObservedWriterEpoch();
+}
+
 Task<Status> Reader::RefreshJournal() {
   if (is_retired_) co_return Status();
   const auto earlier_request = take_state_;

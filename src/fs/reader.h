@@ -19,6 +19,8 @@ class Reader final : public FileSystem {
   Task<Status> CheckNotFenced() override { return MakeCompletedTask(Status()); }
   const Metadata& GetMetadata() const override { return journal_.GetState().metadata; }
   JournalVersion GetVersion() const { return journal_.GetState().position.GetVersion(); }
+  // Whether the latest writer that a read has reported has declared that it writes through (F3).
+  bool IsWriteThrough() const;
 
   // Refreshes, and at once calls `take_state`. If that succeeds, the reader is retired: it has no
   // metadata, and the results of its operations in progress are meaningless. It may be cancelled.

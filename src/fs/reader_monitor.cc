@@ -84,7 +84,7 @@ Task<Status> ReaderMonitor::UpdateWriteMode() {
     may_write_behind_ = false;
     CLEAT_CO_RETURN_IF_ERROR(co_await inodes_.SyncAll());
   }
-  inodes_.SetWriteBehindFlag(writes_behind);
+  inodes_.SetWriteThroughEpoch(writes_behind ? 0 : volume_.GetWriterEpoch());
   CLEAT_CO_RETURN_IF_ERROR(co_await journal_.WaitUntilDurable(journal_.GetLastChange()));
   may_write_behind_ = writes_behind;
   co_return Status();

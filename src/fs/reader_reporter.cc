@@ -34,7 +34,7 @@ Task<Errno> ReaderReporter::RefreshUntilWriteThrough() {
   for (std::optional<Task<Status>> request;; co_await Sleep(clock_, kWriteThroughPollInterval)) {
     if (const Errno error = co_await reader_.Refresh()) co_return error;
     if (reader_.IsRetired()) co_return ESTALE;
-    if (!reader_.GetMetadata().HasWriteBehindFlag()) co_return 0;
+    if (reader_.IsWriteThrough()) co_return 0;
     write_through_end_time_ = clock_.Now() + kWriteThroughLinger;
     if (!request) request = PublishState();
     if (clock_.Now() >= deadline) break;

@@ -25,14 +25,15 @@ inline int64_t GetWallTimeNs() {
 
 struct Attributes {
   uint64_t size_bytes = 0;
-  uint64_t truncation_count = 0;  // A read that spans a change of this is repeated.
+  // A read that spans a change of this is repeated. The root has the write-through epoch here (F3).
+  uint64_t truncation_count = 0;
   int64_t access_time_ns = 0;
   int64_t modification_time_ns = 0;
   int64_t change_time_ns = 0;
   uint32_t mode = 0;  // As st_mode.
   uint32_t uid = 0;
   uint32_t gid = 0;
-  // Of the root. Its lowest bit is the write-behind flag (F3). Release 0.2.0 only preserves it.
+  // Of the root. Counts the changes of the write-through epoch. Release 0.2.0 preserves both.
   uint32_t write_mode_change_count = 0;
 };
 

@@ -27,7 +27,7 @@ Result<std::unique_ptr<Writer>> Writer::OpenFromState(Volume& volume, Clock& clo
   if (options.serves_readers) {
     writer->readers_ =
         std::make_unique<ReaderMonitor>(volume, clock, writer->journal_, writer->inodes_);
-    writer->inodes_.SetWriteBehindFlag(false);
+    writer->inodes_.SetWriteThroughEpoch(volume.GetWriterEpoch());
   }
   const auto& inodes = writer->GetMetadata().GetInodes();
   for (const auto& [number, count] : options.reference_counts) {

@@ -94,6 +94,7 @@ Task<Result<Buffer>> FakeVolume::Read(ByteRange range, Duration /*timeout*/) {
     co_return Status(StatusCode::kFenced);
   }
   ++storage_.read_count;
+  observed_writer_epoch_ = storage_.writer_epoch;
   Buffer data =
       Buffer::CopyFrom(std::string_view(storage_.bytes).substr(range.offset, range.length));
   co_await WaitForLatency();

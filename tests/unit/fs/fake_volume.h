@@ -33,6 +33,7 @@ class FakeVolume : public Volume {
 
   VolumeId GetId() const override { return {}; }
   WriterEpoch GetWriterEpoch() const override { return writer_epoch_; }
+  WriterEpoch GetObservedWriterEpoch() const override { return observed_writer_epoch_; }
   uint64_t GetSizeBytes() const override { return size_bytes_; }
   Task<Status> RefreshSize(Duration timeout) override;
   RequestId GetNextRequestId() const override { return next_request_id_; }
@@ -63,6 +64,7 @@ class FakeVolume : public Volume {
   Scheduler& scheduler_;
   FakeStorage& storage_;
   const WriterEpoch writer_epoch_;
+  WriterEpoch observed_writer_epoch_ = 0;
   uint64_t size_bytes_;
   RequestId next_request_id_ = 1;
   std::map<RequestId, PendingWrite> pending_writes_;

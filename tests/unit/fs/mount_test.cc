@@ -124,6 +124,26 @@ TEST_F(MountTest, ReadWriteOpenIsRefusedBesideWriterThatDeclaresNoMode) {
   EXPECT_EQ(Run(replica_->OpenFile(file, /*is_read_write=*/true)), 0);
 }
 
+TEST_F(MountTest, ReaderIsRefusedBesideLaterWriterThatDeclaresNoMode) {
+  ASSERT_EQ(Run(replica_->OpenFile(file_, /*is_read_write=*/true)), 0);
+  primary_.reset();
+  RestartWriter();  // Serves no readers, as in release 0.2.0.
+  storage.full_range = writer->GetMetadata().GetInode(file_).extents.FindExtents()[0].volume_range;
+  ASSERT_EQ(Run(writer->Write(file_, 0, Buffer::CopyFrom("b"))), 0);
+  EXPECT_EQ(Run(replica_->Read(file_, {0, 1})).error, EROFS);
+  EXPECT_EQ(Run(replica_->ConfirmMetadata()), EROFS);
+  primary_ = OpenMount(AccessMode::kWriter);
+  ScanFile(*replica_);
+}
+
+TEST_F(MountTest, ReadWriteFileGetsNoErrorDuringPromotionOfOtherReader) {
+  const std::unique_ptr<Mount> standby = OpenMount(AccessMode::kReader);
+  ASSERT_EQ(Run(replica_->OpenFile(file_, /*is_read_write=*/true)), 0);
+  Task<Status> promotion = standby->Promote();
+  while (promotion.IsRunning()) ScanFile(*replica_);
+  EXPECT_TRUE(promotion.TakeResult().ok());
+}
+
 TEST_F(MountTest, PromotionKeepsDeletedOpenFileAndCallsInProgress) {
   ASSERT_EQ(Run(replica_->OpenFile(file_, /*is_read_write=*/true)), 0);
   RemoveFile();
