@@ -7,8 +7,6 @@
  *
  * A call that fails also sets `errno`, as its POSIX counterpart would. A change that fails may have
  * taken effect in part, but an aligned page of up to 64 KiB is written whole or not at all.
- * As on a mount, the exception is a page within which the file ends: if the daemon dies or is
- * fenced, the file may have the new bytes and its old size.
  *
  * Threads: as in cleat.h. A child of fork() may use the file systems and files of its parent, but
  * no queue. A file that it has not used yet does not outlive its last name. */

@@ -1,6 +1,6 @@
 # K440 to K442: the file daemon and killed processes
 
-None of these was released.
+Only K442 was released, in the mount.
 
 **K440, a lost write.** A process was killed in `open` with `O_TRUNC`, while the daemon waited to renew its lease.
 Another process then wrote through an open handle, which needs no lease, and the truncation ran afterwards.
@@ -13,6 +13,15 @@ The call now waits in the daemon, as does the new `cleat_sync_file`.
 
 `SessionPropertyTest.LaterRequestsFollowThoseOfKilledProcess` covers both.
 
-**K442, a promise that was too wide.** A 16 KiB write to a file of 4 KiB overwrites those bytes before the new size is durable.
-After a crash of the daemon, the file can have the new bytes and the old size. A mount behaves the same, and its manual says so.
-The behavior is unchanged, and `cleat_file.h` now states it. Atomicity there would need a copy of the file's last extent.
+**K442, a torn page.** A 16 KiB write to a file of 4 KiB overwrites those bytes before the new size is durable.
+After a crash of the daemon, the file can have the new bytes and the old size. A mount behaved the same. At first only the promise was narrowed.
+[F5](../../src/fs/README.md#rules-for-sharing) now covers three cases:
+
+| Case | Fix | Rejected |
+| --- | --- | --- |
+| One write changes bytes and the size | Copy the last unit of 64 KiB | The data in the journal: readers of 0.2.0 reject a new record type. The size first: that shows zeros which nobody wrote |
+| An overwrite follows an append that is not durable, and the writer dies | Wait for a journal entry first | A copy too: it needs space, which an overwrite must not |
+| A reader's second attempt keeps its size, while an append and an overwrite complete | That entry raises `truncation_count` | Repeating each read whose size has changed: appends would starve it |
+
+A write that repeats the old bytes, as a log does with its last page, costs the read but no copy. A file that grows and is overwritten in pages of one size pays nothing.
+The time of the other cases was not measured. `PageWithEndOfFileIsOneVersionForReadersAndAfterCrash` is the test.

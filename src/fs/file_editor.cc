@@ -62,6 +62,15 @@ void AppendExtents(std::vector<Extent>& result, const ExtentMap& extents, ByteRa
   std::ranges::copy(extents.FindExtents(file_range), std::back_inserter(result));
 }
 
+// Returns the unit in which the file ends, if `range` has stored bytes of it and passes that end.
+ByteRange FindStraddledUnit(const Inode& inode, ByteRange range) {
+  const uint64_t size_bytes = inode.attributes.size_bytes;
+  const ByteRange unit = {AlignDown(size_bytes, kExtentAlignmentBytes), kExtentAlignmentBytes};
+  const bool straddles_end =
+      std::max(range.offset, unit.offset) < size_bytes && size_bytes < range.end();
+  return straddles_end && inode.extents.FindHoles(unit).empty() ? unit : ByteRange();
+}
+
 }  // namespace
 
 Errno FileEditor::CheckFileRange(InodeNumber number, ByteRange range) const {
@@ -90,19 +99,19 @@ Task<Errno> FileEditor::RunDataChange(InodeNumber number, DataChange change,
       co_await journal_.WaitForCapacity();
     } else if (!journal_.IsDurable(truncation)) {
       std::ignore = co_await journal_.WaitUntilDurable(truncation);
-    } else if (zeroing_inodes_.contains(number)) {
-      co_await zeroing_finished_.Wait();
+    } else if (suspended_inodes_.contains(number)) {
+      co_await change_finished_.Wait();
     } else {
       break;
     }
   }
   const Task<Errno> result = change();
   if (result.IsDone()) co_return co_await result;
-  zeroing_inodes_.insert(number);
+  suspended_inodes_.insert(number);
   inodes_.AddReference(number);
   const absl::Cleanup finish = [&] {
-    zeroing_inodes_.erase(number);
-    zeroing_finished_.NotifyAll();
+    suspended_inodes_.erase(number);
+    change_finished_.NotifyAll();
     inodes_.DropReferences(number, 1);
   };
   co_return co_await result;
@@ -153,7 +162,31 @@ Task<Errno> FileEditor::StartWrite(InodeNumber number, uint64_t offset, const Bu
   }
   holes_.KeepRangeMapped(number, AlignOutward(range, kExtentAlignmentBytes));
   const Inode& inode = metadata_.GetInode(number);
-  std::vector<Extent> parts = inode.extents.FindExtents(range);
+  const ByteRange last_unit = FindStraddledUnit(inode, range);
+  const ByteRange overwritten =
+      range.Intersect({0, last_unit.empty() ? inode.attributes.size_bytes : last_unit.offset});
+  if (!(co_await inodes_.InvalidateFormerSizes(number, overwritten)).ok()) co_return EIO;
+  if (last_unit.empty()) co_return co_await SendWrite(number, offset, data);
+
+  const ReadResult old = co_await file_system_.Read(number, last_unit);
+  if (old.error != 0) co_return old.error;
+  const uint64_t overlap_offset = std::max(offset, last_unit.offset);
+  const std::string_view prefix = old.data.view().substr(0, overlap_offset - last_unit.offset);
+  // A log that rewrites its last page only appends.
+  if (data.view()
+          .substr(overlap_offset - offset)
+          .starts_with(old.data.view().substr(prefix.size()))) {
+    co_return co_await SendWrite(number, offset, data);
+  }
+  const Buffer merged = Buffer::Allocate(prefix.size() + data.size());
+  std::ranges::copy(data.view(), std::ranges::copy(prefix, merged.data()).out);
+  co_return co_await SendWrite(number, offset - prefix.size(), merged, last_unit);
+}
+
+Task<Errno> FileEditor::SendWrite(InodeNumber number, uint64_t offset, const Buffer& data,
+                                  ByteRange relocated_unit) {
+  const ByteRange range = {offset, data.size()};
+  const Inode& inode = metadata_.GetInode(number);
   const bool has_holes = !inode.extents.FindHoles(range).empty();
   const bool changes_metadata = has_holes || range.end() > inode.attributes.size_bytes;
 
@@ -174,21 +207,50 @@ Task<Errno> FileEditor::StartWrite(InodeNumber number, uint64_t offset, const Bu
     AppendExtents(exposed, reserved,
                   ByteRange::FromBounds(range.end(), inode.attributes.size_bytes));
     if (const Errno error = co_await ZeroExtents(number, exposed, reserved)) co_return error;
-    AddExtentRecords(transaction, number, reserved);
-    AppendExtents(parts, reserved, range);
   }
+  std::vector<Extent> parts;
+  std::vector<Extent> freed;
+  if (relocated_unit.empty()) {
+    parts = inode.extents.FindExtents(range);
+  } else {
+    const std::optional<ExtentMap> copy = allocator_.ReserveRanges(number, {relocated_unit});
+    if (copy) reserved.MapExtent(copy->FindExtents().front());
+    // The unit may split an extent.
+    if (!copy || !journal_.HasMetadataSpace((reserved.GetExtentCount() + 1) * kExtentRecordBytes)) {
+      allocator_.CancelReservation(reserved);
+      co_return ENOSPC;
+    }
+    freed = inode.extents.FindExtents(relocated_unit);
+    const ByteRange tail = ByteRange::FromBounds(relocated_unit.end(), kMaxFileBytes);
+    transaction.UnmapTail(number, relocated_unit.offset);
+    for (const Extent& extent : inode.extents.FindExtents(tail))
+      transaction.MapExtent(number, extent);
+    AppendExtents(parts, inode.extents, range.Intersect({0, relocated_unit.offset}));
+    AppendExtents(parts, inode.extents, range.Intersect(tail));
+  }
+  AddExtentRecords(transaction, number, reserved);
+  AppendExtents(parts, reserved, range);
   for (const Extent& part : parts) {
     queue_.StartWrite(part.volume_range.offset,
                       data.Slice(part.file_offset - offset, part.volume_range.length),
                       {.inode = number, .journal = changes_metadata});
   }
   if (changes_metadata) {
-    transaction.PutInode(number, MakeModifiedAttributes(inode, range.end()));
-    inodes_.Commit(transaction, {number});
+    Attributes attributes = MakeModifiedAttributes(inode, range.end());
+    if (!freed.empty()) ++attributes.truncation_count;
+    CommitAttributes(transaction, number, attributes);
+    allocator_.StartReclamation(std::move(freed));
   } else {
     inodes_.MarkModified(number);
   }
   co_return 0;
+}
+
+void FileEditor::CommitAttributes(Transaction& transaction, InodeNumber number,
+                                  const Attributes& attributes) {
+  inodes_.RecordResize(number, attributes.size_bytes);
+  transaction.PutInode(number, attributes);
+  inodes_.Commit(transaction, {number});
 }
 
 Task<Errno> FileEditor::Allocate(InodeNumber number, ByteRange range, bool keep_size) {
@@ -210,8 +272,8 @@ Task<Errno> FileEditor::StartAllocate(InodeNumber number, ByteRange range, bool 
   if (const Errno error = co_await ZeroExtents(number, exposed, *extents)) co_return error;
   Transaction transaction;
   AddExtentRecords(transaction, number, *extents);
-  transaction.PutInode(number, MakeModifiedAttributes(metadata_.GetInode(number), size_bytes));
-  inodes_.Commit(transaction, {number});
+  CommitAttributes(transaction, number,
+                   MakeModifiedAttributes(metadata_.GetInode(number), size_bytes));
   co_return 0;
 }
 
@@ -268,8 +330,7 @@ Task<Errno> FileEditor::StartAttributeChange(InodeNumber number, const Attribute
     transaction.UnmapTail(number, mapped_end);
   }
   if (shrinks) ++attributes.truncation_count;
-  transaction.PutInode(number, attributes);
-  inodes_.Commit(transaction, {number});
+  CommitAttributes(transaction, number, attributes);
   if (shrinks && attributes.size_bytes % kExtentAlignmentBytes != 0) {
     std::erase_if(partial_truncations_,
                   [this](const auto& entry) { return journal_.IsDurable(entry.second); });

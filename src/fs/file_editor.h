@@ -19,9 +19,10 @@ struct AttributeChanges {
 // The Writer's operations on file contents and attributes. Not thread-safe.
 class FileEditor {
  public:
-  FileEditor(Volume& volume, WriteQueue& queue, JournalWriter& journal, SpaceAllocator& allocator,
-             InodeTable& inodes, HolePuncher& holes)
-      : volume_(volume),
+  FileEditor(FileSystem& file_system, Volume& volume, WriteQueue& queue, JournalWriter& journal,
+             SpaceAllocator& allocator, InodeTable& inodes, HolePuncher& holes)
+      : file_system_(file_system),
+        volume_(volume),
         queue_(queue),
         journal_(journal),
         allocator_(allocator),
@@ -34,7 +35,7 @@ class FileEditor {
   Task<Errno> ChangeAttributes(InodeNumber number, AttributeChanges changes);
 
  private:
-  // Suspends only in ZeroExtents, before it has any effect.
+  // Suspends only before it has any effect.
   using DataChange = std::function<Task<Errno>()>;
 
   Errno CheckFileRange(InodeNumber number, ByteRange range) const;
@@ -48,6 +49,10 @@ class FileEditor {
   // Whether a write of `range` would go to a chunk that is known to be full.
   Task<bool> LacksClusterSpace(InodeNumber number, ByteRange range);
   Task<Errno> StartWrite(InodeNumber number, uint64_t offset, const Buffer& data);
+  // Writes in place, except that `relocated_unit` gets new space (F5). `data` covers its old bytes.
+  Task<Errno> SendWrite(InodeNumber number, uint64_t offset, const Buffer& data,
+                        ByteRange relocated_unit = {});
+  void CommitAttributes(Transaction& transaction, InodeNumber number, const Attributes& attributes);
   Task<Errno> StartAllocate(InodeNumber number, ByteRange range, bool keep_size);
   Task<Errno> StartAttributeChange(InodeNumber number, const AttributeChanges& changes);
   // Returns the mapped bytes from the end of the file to `end`, whose contents are arbitrary.
@@ -57,6 +62,7 @@ class FileEditor {
   Task<Errno> ZeroExtents(InodeNumber number, const std::vector<Extent>& extents,
                           const ExtentMap& reserved);
 
+  FileSystem& file_system_;
   Volume& volume_;
   WriteQueue& queue_;
   JournalWriter& journal_;
@@ -66,8 +72,8 @@ class FileEditor {
   HolePuncher& holes_;
   // Each file's last truncation that left truncated bytes mapped, at least until it is durable.
   std::unordered_map<InodeNumber, ChangeNumber> partial_truncations_;
-  std::unordered_set<InodeNumber> zeroing_inodes_;  // Those with a suspended DataChange.
-  Condition zeroing_finished_;
+  std::unordered_set<InodeNumber> suspended_inodes_;  // Those with a suspended DataChange.
+  Condition change_finished_;
 };
 
 }  // namespace cleat::cleatfs

@@ -43,6 +43,23 @@ void InodeTable::SetWriteThroughEpoch(WriterEpoch epoch) {
   Commit(transaction, {});
 }
 
+void InodeTable::RecordResize(InodeNumber number, uint64_t size_bytes) {
+  const uint64_t old_size_bytes = metadata_.GetInode(number).attributes.size_bytes;
+  if (size_bytes > old_size_bytes) inode_states_[number].former_sizes.AddSize(old_size_bytes);
+}
+
+Task<Status> InodeTable::InvalidateFormerSizes(InodeNumber number, ByteRange range) {
+  if (!GetInodeState(number).former_sizes.MayDivideRange(range)) co_return Status();
+  Attributes attributes = metadata_.GetInode(number).attributes;
+  ++attributes.truncation_count;
+  Transaction transaction;
+  transaction.PutInode(number, attributes);
+  Commit(transaction, {number});
+  CLEAT_CO_RETURN_IF_ERROR(co_await journal_.WaitUntilDurable(journal_.GetLastChange()));
+  inode_states_[number].former_sizes = {};
+  co_return Status();
+}
+
 void InodeTable::SaveTimes(InodeNumber number) {
   if (inodes_with_unsaved_times_.erase(number) == 0) return;
   Transaction transaction;

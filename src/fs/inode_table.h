@@ -6,6 +6,7 @@
 #include <set>
 
 #include "fs/file_system.h"
+#include "fs/former_sizes.h"
 #include "fs/space_allocator.h"
 
 namespace cleat::cleatfs {
@@ -22,6 +23,11 @@ class InodeTable {
   // Sets the modification time in memory only.
   void MarkModified(InodeNumber number);
   void SetWriteThroughEpoch(WriterEpoch epoch);
+  // Call before a transaction that sets the file's size to `size_bytes`.
+  void RecordResize(InodeNumber number, uint64_t size_bytes);
+  // Completes once no crash or read can end `range` at an earlier size of the file (F5). The file
+  // must not grow meanwhile.
+  Task<Status> InvalidateFormerSizes(InodeNumber number, ByteRange range);
   void DeleteIfUnused(InodeNumber number);
   // DeleteIfUnused then only lists an orphan as retained, because a reader may have it open.
   void EnableOrphanRetention() { retains_orphans_ = true; }
@@ -49,6 +55,7 @@ class InodeTable {
     uint64_t reference_count = 0;
     ChangeNumber last_change = 0;
     ChangeNumber last_time_change = 0;
+    FormerSizes former_sizes;
   };
 
   InodeState GetInodeState(InodeNumber number) const;

@@ -14,19 +14,22 @@ constexpr Duration kMaxTrimPause = 1s;
 }  // namespace
 
 std::optional<ExtentMap> SpaceAllocator::ReserveExtents(InodeNumber number, ByteRange range) {
+  return ReserveRanges(number, journal_.GetMetadata().GetInode(number).extents.FindHoles(range));
+}
+
+std::optional<ExtentMap> SpaceAllocator::ReserveRanges(InodeNumber number,
+                                                       const std::vector<ByteRange>& ranges) {
   free_space_.GrowToVolumeSize(volume_.GetSizeBytes());
-  const std::vector<ByteRange> holes =
-      journal_.GetMetadata().GetInode(number).extents.FindHoles(range);
-  uint64_t hole_bytes = 0;
-  for (const ByteRange& hole : holes) hole_bytes += hole.length;
-  if (hole_bytes > free_space_.GetFreeBytes()) return std::nullopt;
+  uint64_t total_bytes = 0;
+  for (const ByteRange& range : ranges) total_bytes += range.length;
+  if (total_bytes > free_space_.GetFreeBytes()) return std::nullopt;
 
   ExtentMap extents;
-  for (const ByteRange& hole : holes) {
-    uint64_t preferred_offset = ChoosePreferredOffset(number, hole.offset);
-    for (uint64_t offset = hole.offset; offset < hole.end();) {
+  for (const ByteRange& range : ranges) {
+    uint64_t preferred_offset = ChoosePreferredOffset(number, range.offset);
+    for (uint64_t offset = range.offset; offset < range.end();) {
       const ByteRange volume_range =
-          free_space_.AllocateRange(preferred_offset, hole.end() - offset);
+          free_space_.AllocateRange(preferred_offset, range.end() - offset);
       extents.MapExtent({offset, volume_range});
       offset += volume_range.length;
       preferred_offset = volume_range.end();

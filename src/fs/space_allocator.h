@@ -21,6 +21,8 @@ class SpaceAllocator {
 
   // Takes free space for the file's holes in `range`. Returns nothing if there is too little.
   std::optional<ExtentMap> ReserveExtents(InodeNumber number, ByteRange range);
+  // As ReserveExtents, for `ranges` of the file, mapped or not.
+  std::optional<ExtentMap> ReserveRanges(InodeNumber number, const std::vector<ByteRange>& ranges);
   void CancelReservation(const ExtentMap& extents);
   // Frees `extents` once the last change, which unmapped them, is durable.
   void StartReclamation(std::vector<Extent> extents) {

@@ -116,7 +116,7 @@ class Writer final : public FileSystem {
   InodeTable inodes_;
   HolePuncher holes_;
   DirectoryEditor directories_{queue_, journal_, inodes_};
-  FileEditor files_{GetVolume(), queue_, journal_, allocator_, inodes_, holes_};
+  FileEditor files_{*this, GetVolume(), queue_, journal_, allocator_, inodes_, holes_};
   CacheLease lease_;
   CachingReader reads_{GetVolume(), queue_, cache_, lease_};
   LockManager locks_{*this};

@@ -103,6 +103,53 @@ TEST(FileSystemTest, RewrittenPageIsOneVersionAfterCrash) {
   }
 }
 
+// Grows one page, by appends and by rewrites, and adds each of its states to `versions`.
+Task<> GrowLastPage(Writer& writer, InodeNumber file, Random& random,
+                    std::vector<std::string>& versions) {
+  for (char value = 'b'; value <= 'z'; ++value) {
+    const std::string prefix = random.DrawBool() ? versions.back() : "";
+    const uint64_t growth_bytes = prefix.empty() && random.DrawBool() ? 0 : 512;
+    const std::string data(versions.back().size() + growth_bytes - prefix.size(), value);
+    versions.push_back(prefix + data);
+    const Errno error =
+        co_await writer.Write(file, 16 * kKiB + prefix.size(), Buffer::CopyFrom(data));
+    EXPECT_EQ(error, 0);
+    // An append is not ordered with an earlier overwrite.
+    if (prefix.empty()) std::ignore = co_await writer.Sync(file);
+  }
+}
+
+TEST(FileSystemTest, PageWithEndOfFileIsOneVersionForReadersAndAfterCrash) {
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
+    TestFileSystem system(seed, kMiB);
+    Random random(seed);
+    const std::string first_page(16 * kKiB, '1');
+    std::vector<std::string> versions = {std::string(512, 'a')};
+    const InodeNumber file = system.CreateFile("file", first_page + versions.back());
+    const auto has_one_version = [&](FileSystem& file_system) {
+      const std::string contents = system.ReadFile(file_system, file);
+      return contents.starts_with(first_page) &&
+             std::ranges::count(versions, contents.substr(first_page.size())) == 1;
+    };
+    Task<> writes = GrowLastPage(*system.writer, file, random, versions);
+    for (uint64_t count = 0; count < seed % 20; ++count) {
+      EXPECT_TRUE(has_one_version(*system.reader)) << seed;
+    }
+    writes = {};
+    system.RestartWriter();
+    EXPECT_TRUE(has_one_version(*system.writer)) << seed;
+  }
+}
+
+TEST(FileSystemTest, WritesThatCannotTearPageInvalidateNoRead) {
+  TestFileSystem system;
+  const std::string page(8 * kKiB, 'a');
+  const InodeNumber file = system.CreateFile("file", page);
+  ASSERT_EQ(system.Run(system.writer->Write(file, 0, Buffer::CopyFrom(page + page))), 0);
+  ASSERT_EQ(system.Run(system.writer->Write(file, page.size(), Buffer::CopyFrom(page))), 0);
+  EXPECT_EQ(system.writer->GetMetadata().GetInode(file).attributes.truncation_count, 0);
+}
+
 TEST(FileSystemTest, WriterReadCostsOneVolumeRead) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "contents");
