@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kStateCheckInterval = 1s;
 constexpr Duration kWriteThroughTimeout = 5s;
+// A new writer declares its mode after its open, which may wait out failovers.
+constexpr Duration kNewWriterTimeout = 2 * kDefaultRequestTimeout;
 constexpr Duration kWriteThroughPollInterval = 20ms;
 // A database has no file open at times, and its next open should not wait for the writer.
 constexpr Duration kWriteThroughLinger = 30s;
@@ -30,19 +32,22 @@ void ReaderReporter::SetReadWriteFileCount(size_t count) {
 }
 
 Task<Errno> ReaderReporter::RefreshUntilWriteThrough() {
-  const Instant deadline = clock_.Now() + kWriteThroughTimeout;
+  const Instant start_time = clock_.Now();
+  Duration timeout = kWriteThroughTimeout;
   for (std::optional<Task<Status>> request;; co_await Sleep(clock_, kWriteThroughPollInterval)) {
     if (const Errno error = co_await reader_.Refresh()) co_return error;
     if (reader_.IsRetired()) co_return ESTALE;
     if (reader_.IsWriteThrough()) co_return 0;
     write_through_end_time_ = clock_.Now() + kWriteThroughLinger;
     if (!request) request = PublishState();
-    if (clock_.Now() >= deadline) break;
+    const bool has_new_writer = reader_.GetMetadata().GetWriteThroughEpoch() != 0;
+    if (has_new_writer && read_write_file_count_ > 0) timeout = kNewWriterTimeout;
+    if (clock_.Now() - start_time >= timeout) break;
   }
   spdlog::warn(
       "cannot serve a file that is opened with O_RDWR, because the writer has not stopped writing "
       "behind within {}; check that it and the controllers run, or promote this reader",
-      FormatDuration(kWriteThroughTimeout));
+      FormatDuration(timeout));
   co_return EROFS;
 }
 

@@ -19,7 +19,7 @@ class MountTest : public testing::Test, public TestFileSystem {
   Task<Result<std::unique_ptr<Volume>>> OpenVolume(AccessMode mode) {
     CLEAT_CO_RETURN_IF_ERROR(open_status_);
     auto volume = std::make_unique<FakeVolume>(scheduler, storage, mode == AccessMode::kWriter);
-    if (mode == AccessMode::kWriter) co_await Sleep(clock, kCacheLeaseDuration);
+    if (mode == AccessMode::kWriter) co_await Sleep(clock, writer_open_time_);
     co_return std::move(volume);
   }
 
@@ -41,6 +41,7 @@ class MountTest : public testing::Test, public TestFileSystem {
   bool HasFile() const { return primary_->GetMetadata().FindInode(file_) != nullptr; }
 
   Status open_status_;
+  Duration writer_open_time_ = kCacheLeaseDuration;
   const std::string contents_ = std::string(2 * kMiB, 'a');
   const InodeNumber file_ = CreateFile("file", contents_);
   std::unique_ptr<Mount> primary_ = OpenMount(AccessMode::kWriter);
@@ -136,7 +137,8 @@ TEST_F(MountTest, ReaderIsRefusedBesideLaterWriterThatDeclaresNoMode) {
   ScanFile(*replica_);
 }
 
-TEST_F(MountTest, ReadWriteFileGetsNoErrorDuringPromotionOfOtherReader) {
+TEST_F(MountTest, ReadWriteFileGetsNoErrorDuringSlowPromotionOfOtherReader) {
+  writer_open_time_ = kDefaultRequestTimeout;
   const std::unique_ptr<Mount> standby = OpenMount(AccessMode::kReader);
   ASSERT_EQ(Run(replica_->OpenFile(file_, /*is_read_write=*/true)), 0);
   Task<Status> promotion = standby->Promote();
