@@ -17,7 +17,7 @@ include(cmake/targets.cmake)
 
 # A directory may link only to those before it.
 foreach(directory base metrics scheduling io rpc replication store chunkserver controller client
-                  nbd fs file_service pfsd fuse guard cli)
+                  backup nbd fs file_service pfsd fuse guard cli)
   add_subdirectory(src/${directory})
 endforeach()
 

@@ -19,14 +19,14 @@ namespace {
 
 using Stream = std::unique_ptr<FILE, decltype(&fclose)>;
 
+}  // namespace
+
 Status SyncParentDirectory(const std::filesystem::path& path) {
   const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
   const std::unique_ptr<DIR, decltype(&closedir)> directory(opendir(parent.c_str()), &closedir);
   if (directory && fsync(dirfd(directory.get())) == 0) return {};
   return Status::FromErrno(errno, fmt::format("cannot sync {}", parent.string()));
 }
-
-}  // namespace
 
 Result<std::string> ReadWholeFile(const std::filesystem::path& path, uint64_t max_bytes) {
   const std::string operation = fmt::format("cannot read {}", path.string());

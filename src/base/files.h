@@ -15,6 +15,8 @@ namespace cleat {
 Result<std::string> ReadWholeFile(const std::filesystem::path& path, uint64_t max_bytes);
 // Replaces `path` atomically and durably. Only its owner can read the file.
 Status WriteWholeFile(const std::filesystem::path& path, std::string_view contents);
+// Makes the directory entry of `path` durable.
+Status SyncParentDirectory(const std::filesystem::path& path);
 // Creates `path` and its missing parents. If `path` is new, only its owner can enter it.
 Status CreatePrivateDirectory(const std::filesystem::path& path);
 // Returns false also if `path` cannot be examined.

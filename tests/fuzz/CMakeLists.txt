@@ -38,3 +38,4 @@ cleat_add_fuzzer(nbd_fuzzer LIBRARIES cleat_nbd)
 cleat_add_fuzzer(store_recovery_fuzzer RUNS 2000 MAX_LENGTH 64
                  LIBRARIES cleat_store cleat_test_support)
 cleat_add_fuzzer(fs_records_fuzzer MAX_LENGTH 512 LIBRARIES cleat_fs)
+cleat_add_fuzzer(snapshot_stream_fuzzer MAX_LENGTH 256 LIBRARIES cleat_backup)

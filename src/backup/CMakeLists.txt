@@ -1,0 +1,1 @@
+cleat_add_library(cleat_backup cleat_client)

@@ -1,0 +1,1 @@
+cleat_add_test(backup_test cleat_backup cleat_test_support)
