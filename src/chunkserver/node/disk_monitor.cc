@@ -5,6 +5,7 @@
 #include "base/product_limits.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
+#include "io/forwarding_disk.h"
 #include "store/store_files.h"
 
 namespace cleat {
@@ -88,10 +89,10 @@ class DiskMonitor::TrackedFile final : public File {
   std::shared_ptr<File> file_;
 };
 
-class DiskMonitor::TrackedDisk final : public Disk {
+class DiskMonitor::TrackedDisk final : public ForwardingDisk {
  public:
   TrackedDisk(Clock& clock, Disk& disk, FileRegistry& registry)
-      : clock_(clock), disk_(disk), registry_(registry) {}
+      : ForwardingDisk(disk), clock_(clock), registry_(registry) {}
 
   Task<Result<std::shared_ptr<File>>> Open(std::string name, OpenMode mode) override {
     // Creating a deleted file again would hide the deletion.
@@ -117,16 +118,6 @@ class DiskMonitor::TrackedDisk final : public Disk {
     co_return Status();
   }
 
-  Task<Status> SyncDirectory() override { return disk_.SyncDirectory(); }
-  Task<Result<std::vector<std::string>>> ListFiles() override { return disk_.ListFiles(); }
-  Result<FileAttributes> GetAttributes(const std::string& name) override {
-    return disk_.GetAttributes(name);
-  }
-  Result<DiskSpace> GetSpace() override { return disk_.GetSpace(); }
-  Task<std::string> FindExhaustedResource(uint64_t file_bytes) override {
-    return disk_.FindExhaustedResource(file_bytes);
-  }
-
  private:
   Task<Result<std::shared_ptr<File>>> CreateFile(std::string name) {
     // A wiped directory must stay empty, or the next process would refuse to format it.
@@ -143,7 +134,6 @@ class DiskMonitor::TrackedDisk final : public Disk {
   }
 
   Clock& clock_;
-  Disk& disk_;
   FileRegistry& registry_;
 };
 
