@@ -34,6 +34,7 @@ using Epoch = uint64_t;        // The first grant of a chunk has epoch 1.
 using Seq = uint64_t;          // The first record of a chunk has seq 1.
 using WriterEpoch = uint64_t;  // The first writer of a volume has writer epoch 1.
 using RequestId = uint64_t;    // The first request of a writer has ID 1.
+using SnapshotId = uint64_t;   // Rises with each snapshot of a volume. Zero precedes the first.
 
 struct ChunkId {
   VolumeId volume;

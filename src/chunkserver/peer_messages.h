@@ -4,6 +4,8 @@
 // connection. A follower (a backup or a learner) sends its own requests back over the connection on
 // which it received kStart or kProbe, so it needs no list of members.
 
+#include <algorithm>
+
 #include "base/byte_range.h"
 #include "replication/floor.h"
 #include "replication/log_trust.h"
@@ -29,8 +31,26 @@ struct AppendMessage {
   ReplicaAddress address;
   CheckpointLimits limits;
   RecordHeader record;
-  uint64_t reserved : 1 = 0;
-  Seq complete_seq : 63 = 0;  // P1, as of this epoch. Zero for a follower that knows no floors.
+  // P1, as of this epoch. Zero for a follower that knows no floors. It is sent shifted left by one
+  // reserved bit.
+  Seq complete_seq = 0;
+
+  size_t GetEncodedBytes() const {
+    return sizeof(*this) - sizeof(record) + record.GetEncodedBytes();
+  }
+  void Encode(char* output) const {
+    output = std::ranges::copy(ViewBytes(address), output).out;
+    output = std::ranges::copy(ViewBytes(limits), output).out;
+    std::ranges::copy(ViewBytes(complete_seq << 1), EncodeRecordHeader(record, output));
+  }
+  static std::optional<AppendMessage> Decode(std::string_view bytes) {
+    const auto address = ConsumeStruct<ReplicaAddress>(bytes);
+    const auto limits = ConsumeStruct<CheckpointLimits>(bytes);
+    const auto record = ConsumeRecordHeader(bytes);
+    const auto shifted_seq = ConsumeStruct<Seq>(bytes);
+    if (!address || !limits || !record || !shifted_seq) return std::nullopt;
+    return AppendMessage{*address, *limits, *record, *shifted_seq >> 1};
+  }
 };
 
 // The payload of kStart and kProbe. Earlier releases send a prefix of it, or nothing.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/buffer.h"
 #include "base/byte_range.h"
@@ -13,10 +14,27 @@
 
 namespace cleat {
 
-enum class RecordType : uint32_t { kWrite = 1, kDiscard = 2, kFence = 3, kNoop = 4 };
+enum class RecordType : uint32_t {
+  kWrite = 1,
+  kDiscard = 2,
+  kFence = 3,
+  kNoop = 4,
+  kSnapshotMarker = 5
+};
+
+inline constexpr SnapshotId kMaxSnapshotId = INT64_MAX;
+
+// Inclusive. `first` is at least 1, unless both are zero.
+struct SnapshotIdRange {
+  SnapshotId first = 0;
+  SnapshotId last = 0;
+
+  bool IsEmpty() const { return last == 0; }
+  bool operator==(const SnapshotIdRange&) const = default;
+};
 
 // A record's identity is (epoch, seq): records of a chunk with equal identities are equal.
-// Stored and sent as is.
+// Stored and sent with EncodeRecordHeader.
 struct RecordHeader {
   ChunkId chunk;
   Epoch epoch = 0;
@@ -27,10 +45,29 @@ struct RecordHeader {
   RequestId completed_below = 0;
   uint32_t payload_crc = 0;  // Computed by the client.
   RecordType type = RecordType::kNoop;
+  SnapshotId snapshot_id = 0;  // X3. The record is in no snapshot with this ID or a lower one.
 
   uint64_t GetPayloadBytes() const { return type == RecordType::kWrite ? range.length : 0; }
+  SnapshotIdRange GetDeletedSnapshots() const {
+    if (type != RecordType::kSnapshotMarker) return {};
+    return {completed_below, request_id};
+  }
+  size_t GetEncodedBytes() const {
+    return snapshot_id == 0 ? sizeof(*this) - sizeof(snapshot_id) : sizeof(*this);
+  }
   bool operator==(const RecordHeader&) const = default;
 };
+
+// X2, X9. Raises the chunk's snapshot ID to `snapshot_id`, and deletes the snapshots in `deleted`.
+RecordHeader MakeSnapshotMarker(ChunkId chunk, SnapshotId snapshot_id,
+                                SnapshotIdRange deleted = {});
+
+// Writes `header.GetEncodedBytes()` bytes, and returns their end. A `snapshot_id` of zero is
+// omitted, which gives the encoding of release 0.2.0.
+char* EncodeRecordHeader(const RecordHeader& header, char* output);
+void AppendRecordHeader(const RecordHeader& header, std::string& output);
+// Removes one encoded header from the front of `bytes`. Returns nothing if it is malformed.
+std::optional<RecordHeader> ConsumeRecordHeader(std::string_view& bytes);
 
 struct Record {
   RecordHeader header;
@@ -46,7 +83,7 @@ struct Record {
   bool is_payload_lost = false;  // No replica has a good copy, and `payload` is zeros.
 };
 
-// Checks the type, the range and the payload's length.
+// Checks the type, the range, the snapshot IDs and the payload's length.
 Status ValidateRecordFormat(const Record& record);
 Status CheckPayloadCrc(uint32_t actual_crc, uint32_t expected_crc);
 

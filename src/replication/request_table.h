@@ -6,10 +6,11 @@
 
 #include "base/pooled_containers.h"
 #include "replication/record.h"
+#include "replication/snapshot_table.h"
 
 namespace cleat {
 
-// A chunk's writer epoch, and which requests of that writer it has applied (W5).
+// A chunk's writer epoch, which requests of that writer it has applied (W5), and its snapshots.
 // The result of applying a set of records does not depend on their order.
 class RequestTable {
  public:
@@ -25,6 +26,12 @@ class RequestTable {
     return static_cast<size_t>(std::distance(applied_.lower_bound(first_id), applied_.end()));
   }
 
+  const SnapshotTable& GetSnapshots() const { return snapshots_; }
+  SnapshotId GetSnapshotId() const { return snapshots_.GetLatestId(); }
+  bool HasLiveSnapshot(SnapshotId first_id, SnapshotId last_id) const {
+    return snapshots_.HasLiveSnapshot(first_id, last_id);
+  }
+
   void Apply(const RecordHeader& header);
 
   std::string Encode() const;
@@ -36,6 +43,7 @@ class RequestTable {
   WriterEpoch writer_epoch_;
   RequestId completed_below_ = 0;
   PooledSet<RequestId> applied_;  // Only IDs at or above `completed_below_`.
+  SnapshotTable snapshots_;
 };
 
 }  // namespace cleat

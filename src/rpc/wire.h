@@ -35,6 +35,14 @@ struct Empty {};
 template <typename Body>
 concept ExtensibleBody = FixedLayout<Body> && Body::kIsExtensible;
 
+// A body of variable length that has no trailer.
+template <typename Body>
+concept SelfEncodingBody = requires(const Body& body, char* output, std::string_view bytes) {
+  { body.GetEncodedBytes() } -> std::same_as<size_t>;
+  body.Encode(output);
+  { Body::Decode(bytes) } -> std::same_as<std::optional<Body>>;
+};
+
 // Method IDs: 1-19 client to chunkserver, 20-49 and 240-249 between shards, 50-69 heartbeats and
 // leases, 70-239 other controller methods.
 template <typename Body>
@@ -66,7 +74,11 @@ Buffer EncodeHeader(const Envelope& envelope, const google::protobuf::MessageLit
 
 template <typename Body>
 Message EncodeMessage(const Envelope& envelope, Packet<Body> packet) {
-  if constexpr (FixedLayout<Body>) {
+  if constexpr (SelfEncodingBody<Body>) {
+    Buffer header = AllocateHeader(envelope, packet.body.GetEncodedBytes());
+    packet.body.Encode(header.data() + sizeof(Envelope));
+    return {std::move(header), std::move(packet.payload)};
+  } else if constexpr (FixedLayout<Body>) {
     return {EncodeHeader(envelope, ViewBytes(packet.body), packet.trailer.view()),
             std::move(packet.payload)};
   } else {
@@ -81,7 +93,11 @@ std::optional<Packet<Body>> DecodeMessage(Message message) {
   Packet<Body> packet;
   packet.payload = std::move(message.payload);
   packet.checksums = std::move(message.checksums);
-  if constexpr (ExtensibleBody<Body>) {
+  if constexpr (SelfEncodingBody<Body>) {
+    const std::optional<Body> body = Body::Decode(bytes);
+    if (!body) return std::nullopt;
+    packet.body = *body;
+  } else if constexpr (ExtensibleBody<Body>) {
     bytes.copy(reinterpret_cast<char*>(&packet.body), sizeof(Body));
   } else if constexpr (FixedLayout<Body>) {
     const std::optional<Body> body = ConsumeStruct<Body>(bytes);

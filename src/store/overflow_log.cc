@@ -91,7 +91,7 @@ Task<Status> OverflowLog::AppendToOverflowFile(std::vector<Record> records) {
     while (record_log_.FindRecord(epoch, last_seq + 1) == RecordPresence::kDurable) ++last_seq;
     if (record.header.seq != last_seq + 1 || record.is_payload_lost) continue;
     ++last_seq;
-    file_bytes += sizeof(RecordHeader) + record.payload.size();
+    file_bytes += record.header.GetEncodedBytes() + record.payload.size();
     selected.push_back(std::move(record));
     if (file_bytes >= kMaxRequestBytes / 2) break;
   }

@@ -57,7 +57,7 @@ Task<Packet<Empty>> EncodeRecords(const std::vector<Record>& records, SliceCount
   std::string headers;
   size_t payload_bytes = 0;
   for (const Record& record : records) {
-    headers += ViewBytes(record.header);
+    AppendRecordHeader(record.header, headers);
     payload_bytes += record.payload.size();
   }
   Packet<Empty> packet{.payload = records.front().payload, .trailer = Buffer::CopyFrom(headers)};
@@ -228,12 +228,12 @@ Result<std::vector<Record>> DecodeRecords(const Packet<Empty>& response) {
   std::vector<Record> records;
   std::string_view headers = response.trailer.view();
   size_t offset = 0;
-  while (const std::optional<RecordHeader> header = ConsumeStruct<RecordHeader>(headers)) {
+  while (const std::optional<RecordHeader> header = ConsumeRecordHeader(headers)) {
     const size_t size = std::min(header->GetPayloadBytes(), response.payload.size() - offset);
     Record& record = records.emplace_back(*header, response.payload.Slice(offset, size));
     record.is_payload_lost = response.payload.empty() && header->GetPayloadBytes() > 0 &&
                              header->GetPayloadBytes() <= kMaxRequestBytes &&
-                             response.trailer.size() == sizeof(RecordHeader);
+                             response.trailer.size() == header->GetEncodedBytes();
     if (record.is_payload_lost) record.payload = AllocateZeros(header->GetPayloadBytes());
     CLEAT_RETURN_IF_ERROR(ValidateRecordFormat(record));
     if (record.is_payload_lost) break;

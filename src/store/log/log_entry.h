@@ -18,7 +18,7 @@ struct LogBatch;
 // Something that the log keeps until it is released.
 class LogEntry {
  public:
-  static constexpr size_t kMaxInlineDescriptorBytes = 96;
+  static constexpr size_t kMaxInlineDescriptorBytes = 104;
 
   // `descriptor` stays in memory and is returned by recovery. `payload` is only cached. Its
   // `block_crcs` are computed if they are empty.

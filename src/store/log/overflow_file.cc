@@ -23,13 +23,15 @@ struct FileHeader {
 
 Buffer EncodeFile(const std::vector<Record>& records) {
   uint64_t file_bytes = sizeof(FileHeader);
-  for (const Record& record : records) file_bytes += sizeof(RecordHeader) + record.payload.size();
+  for (const Record& record : records) {
+    file_bytes += record.header.GetEncodedBytes() + record.payload.size();
+  }
   CLEAT_CHECK(file_bytes <= kMaxFileBytes);
   Buffer contents = AllocateZeros(AlignUp(file_bytes, kBlockBytes));
   const FileHeader header{.record_count = records.size()};
   char* output = std::ranges::copy(ViewBytes(header), contents.data()).out;
   for (const Record& record : records) {
-    output = std::ranges::copy(ViewBytes(record.header), output).out;
+    output = EncodeRecordHeader(record.header, output);
     output = std::ranges::copy(record.payload.view(), output).out;
   }
   const uint32_t crc = ComputeCrc32c(contents.view().substr(sizeof(header.crc)));
@@ -50,7 +52,7 @@ std::vector<OverflowFile::Entry> DecodeEntries(std::string_view contents) {
   std::string_view rest = contents.substr(sizeof(FileHeader));
   std::vector<OverflowFile::Entry> entries;
   while (entries.size() < header->record_count) {
-    const std::optional<RecordHeader> record = ConsumeStruct<RecordHeader>(rest);
+    const std::optional<RecordHeader> record = ConsumeRecordHeader(rest);
     if (!record || record->GetPayloadBytes() > rest.size()) return {};
     entries.push_back({*record, contents.size() - rest.size()});
     rest.remove_prefix(record->GetPayloadBytes());

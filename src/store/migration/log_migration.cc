@@ -145,7 +145,7 @@ class LogMerger {
       const auto owner = replicas.find(record.image_id);
       if (owner == replicas.end() || record.header.seq <= owner->second.checkpoint.seq) continue;
       entry.descriptor =
-          ViewBytes(EncodeDescriptor(RecordDescriptor{owner->second.image_id, record.header}));
+          EncodeDescriptor(RecordDescriptor{owner->second.image_id, record.header}).view();
       entries_.push_back(std::move(entry));
     }
     return {};

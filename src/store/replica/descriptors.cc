@@ -84,13 +84,15 @@ bool ConsumeArray(std::string_view& bytes, size_t count, std::vector<T>& values)
 bool IsValidSeq(Seq seq) { return seq < std::numeric_limits<int64_t>::max(); }
 
 std::optional<Descriptor> DecodeRecord(std::string_view bytes) {
-  const auto record = DecodeStruct<RecordDescriptor>(bytes);
-  if (!record) return std::nullopt;
-  const RecordHeader& header = record->header;
+  const auto image_id = ConsumeStruct<uint64_t>(bytes);
+  const auto decoded = ConsumeRecordHeader(bytes);
+  if (!image_id || !decoded || !bytes.empty()) return std::nullopt;
+  const RecordHeader& header = *decoded;
   const bool has_range = header.type == RecordType::kWrite || header.type == RecordType::kDiscard;
   const bool is_valid = header.range.FitsWithin(kChunkBytes) && IsValidSeq(header.seq) &&
                         has_range != header.range.empty();
-  return is_valid ? record : std::nullopt;
+  if (!is_valid) return std::nullopt;
+  return RecordDescriptor{*image_id, header};
 }
 
 // The number of words in RequestTable::Encode, and the difference of each to the previous one.
@@ -249,12 +251,13 @@ bool ReplicaMetadata::IsLive(Epoch epoch, Seq seq) const {
 
 size_t CountEncodedBytes(const RequestTable& table) { return EncodeRequestTable(table).size(); }
 
-std::array<char, sizeof(uint32_t) + sizeof(RecordDescriptor)> EncodeDescriptor(
-    const RecordDescriptor& record) {
-  std::array<char, sizeof(DescriptorType) + sizeof(record)> bytes;
-  std::ranges::copy(ViewBytes(record),
-                    std::ranges::copy(ViewBytes(DescriptorType::kRecord), bytes.begin()).out);
-  return bytes;
+EncodedRecordDescriptor EncodeDescriptor(const RecordDescriptor& record) {
+  EncodedRecordDescriptor encoded;
+  char* output = std::ranges::copy(ViewBytes(DescriptorType::kRecord), encoded.bytes.data()).out;
+  output = std::ranges::copy(ViewBytes(record.image_id), output).out;
+  encoded.size =
+      static_cast<size_t>(EncodeRecordHeader(record.header, output) - encoded.bytes.data());
+  return encoded;
 }
 
 std::string EncodeDescriptor(const ReplicaMetadata& metadata) {

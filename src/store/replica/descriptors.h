@@ -55,6 +55,13 @@ struct RecordDescriptor {
   RecordHeader header;
 };
 
+struct EncodedRecordDescriptor {
+  std::array<char, sizeof(uint32_t) + sizeof(RecordDescriptor)> bytes;
+  size_t size = 0;
+
+  std::string_view view() const { return {bytes.data(), size}; }
+};
+
 struct DeletionDescriptor {
   uint64_t image_id = 0;
 };
@@ -77,8 +84,7 @@ using Descriptor = std::variant<RecordDescriptor, ReplicaMetadata, DeletionDescr
 // What `table` takes in a metadata entry.
 size_t CountEncodedBytes(const RequestTable& table);
 
-std::array<char, sizeof(uint32_t) + sizeof(RecordDescriptor)> EncodeDescriptor(
-    const RecordDescriptor& record);
+EncodedRecordDescriptor EncodeDescriptor(const RecordDescriptor& record);
 std::string EncodeDescriptor(const ReplicaMetadata& metadata);
 std::string EncodeDescriptor(const DeletionDescriptor& deletion);
 std::string EncodeDescriptor(const AssignmentDescriptor& assignment);

@@ -17,8 +17,8 @@ BlockCrcs ComputeImageChecksums(const LogEntry& entry, uint64_t chunk_offset) {
 
 std::shared_ptr<LogEntry> MakeRecordEntry(uint64_t image_id, Record& record) {
   const auto descriptor = EncodeDescriptor(RecordDescriptor{image_id, record.header});
-  static_assert(sizeof(descriptor) <= LogEntry::kMaxInlineDescriptorBytes);
-  auto entry = std::make_shared<LogEntry>(ViewBytes(descriptor), std::move(record.payload),
+  static_assert(sizeof(descriptor.bytes) <= LogEntry::kMaxInlineDescriptorBytes);
+  auto entry = std::make_shared<LogEntry>(descriptor.view(), std::move(record.payload),
                                           std::move(record.block_crcs));
   // A small payload is in the processor's cache now, and will not be at its checkpoint.
   const ByteRange range = record.header.range;

@@ -138,7 +138,9 @@ class MergeRulesTest : public ScriptedShardTest {
 
   // As a source's answer to kFetch.
   static Packet<Empty> MakeFetchResponse(const Packet<AppendMessage>& append) {
-    return {.payload = append.payload, .trailer = Buffer::CopyFrom(ViewBytes(append.body.record))};
+    std::string header;
+    AppendRecordHeader(append.body.record, header);
+    return {.payload = append.payload, .trailer = Buffer::CopyFrom(header)};
   }
 
   // `first_peer` alone has record 1, and reports a damaged image.
