@@ -152,7 +152,8 @@ struct BeginCopyResponse {
 };
 
 // A payload that is not empty asks for the holes alone, after a checkpoint of the stable discards.
-// The trailer may be a CopyReceiverState. Earlier releases ignore both.
+// The trailer may be a CopyReceiverState, and then the receiver's `frozen_id` (Y3). Earlier
+// releases ignore both.
 struct ReadImageRequest {
   ReplicaAddress address;
   ByteRange range;
@@ -176,6 +177,7 @@ struct ImageHeader {
   uint64_t payload_crc = 0;
 };
 
+// The trailer is the ID of the snapshot to repair or zero, and then that of kReadImage's response.
 struct RepairRequest {
   ReplicaAddress address;
   ImageHeader image;
@@ -185,6 +187,13 @@ struct ListDamageRequest {
   ReplicaAddress address;
 };
 
+// See SnapshotReader::ComputeDigest. An `id` of zero selects the present contents.
+struct SnapshotSelector {
+  SnapshotId id = 0;
+  SnapshotId base_id = 0;
+};
+
+// The trailer may be a SnapshotSelector. `seq` is stable if that selects a snapshot.
 struct DigestRequest {
   ReplicaAddress address;
   ByteRange range;
@@ -198,7 +207,7 @@ struct DigestResponse {
   uint64_t reserved = 0;
 };
 
-// The payload of a DigestResponse.
+// The payload of a DigestResponse. The replica's `frozen_id` may follow.
 struct DigestDetails {
   uint64_t digest = 0;
   uint32_t has_read_error = 0;
@@ -231,7 +240,8 @@ inline constexpr Method<ReplicaAddress, SealResponse> kSeal{30, kChunkservers};
 // The request's payload is as in rpc/disk_latency.h: a slower disk gets more records at once.
 inline constexpr Method<ReplicaAddress, Empty> kFetch{31, kChunkservers};
 inline constexpr Method<BeginCopyRequest, BeginCopyResponse> kBeginCopy{32, kChunkservers};
-// The response's trailer may have a DamageScope, and then the source's `allocated_bytes`.
+// The response's trailer may have a DamageScope, the source's `allocated_bytes`, and
+// ImageBlocks::cut.
 inline constexpr Method<ReadImageRequest, ImageHeader> kReadImage{33, kChunkservers};
 inline constexpr Method<RepairRequest, Empty> kRepair{34, kChunkservers};
 inline constexpr Method<DigestRequest, DigestResponse> kDigest{35, kChunkservers};

@@ -57,6 +57,7 @@ class Sequencer {
 
   Seq GetStableSeq() const { return commits_.GetStableSeq(); }
   Seq GetLastSeq() const { return commits_.GetLastSeq(); }
+  const SnapshotTable& GetCommittedSnapshots() const { return requests_.GetSnapshots(); }
   // Returns the epoch of the last committed fence.
   WriterEpoch GetWriterEpoch() const { return requests_.GetWriterEpoch(); }
   bool HasUncommitted() const { return !uncommitted_.empty(); }

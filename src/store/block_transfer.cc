@@ -15,11 +15,19 @@
 #include "store/transfer/damaged_run_restorer.h"
 
 namespace cleat {
+namespace {
+
+// Whether the copy in progress must freeze `cut`. A later one is frozen by a checkpoint.
+bool PrecedesCopyTarget(const SnapshotCut& cut, const ReplicaMetadata& metadata) {
+  return !cut.IsEmpty() && metadata.copy_target && cut.first_seq < metadata.copy_target->seq;
+}
+
+}  // namespace
 
 ByteRange GetTableRepairRange(uint64_t offset) { return GetTableSpan(offset); }
 
 BlockTransfer::BlockTransfer(const ReplicaParts& parts, CheckpointWriter& checkpoints,
-                             DamagedRunRestorer& restorer)
+                             LayerWriter& layers, DamagedRunRestorer& restorer)
     : context_(parts.context),
       owner_(parts.owner),
       metadata_(parts.metadata),
@@ -27,38 +35,54 @@ BlockTransfer::BlockTransfer(const ReplicaParts& parts, CheckpointWriter& checkp
       damage_(parts.damage),
       image_(parts.image),
       checkpoints_(checkpoints),
+      layers_(layers),
       restorer_(restorer) {}
 
 Task<Result<ImageBlocks>> BlockTransfer::ReadImage(ByteRange range,
                                                    std::optional<Seq> changed_after,
                                                    uint64_t max_read_bytes, DamagePolicy policy,
-                                                   Seq min_seq) {
-  return owner_.Detach(ExportImage(range, changed_after, max_read_bytes, policy, min_seq));
+                                                   Seq min_seq, SnapshotId frozen_id) {
+  return owner_.Detach(
+      ExportImage(range, changed_after, max_read_bytes, policy, min_seq, frozen_id));
 }
 
 Task<Result<ImageBlocks>> BlockTransfer::ExportImage(ByteRange range,
                                                      std::optional<Seq> changed_after,
                                                      uint64_t max_read_bytes, DamagePolicy policy,
-                                                     Seq min_seq) {
+                                                     Seq min_seq, SnapshotId frozen_id) {
   const ReplicaMetadata& next = metadata_.GetNext();
   CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
   CLEAT_CO_RETURN_IF_ERROR(ValidateChunkRange(range));
   const OperationBarrier::Token token = image_.BeginRead();
+  const Layer* layer = next.layers.FindSnapshotAfter(frozen_id);
   const Seq seq = std::max(image_.GetSeq(), min_seq);
-  const ImageBlocks blocks{.range = WidenToBlocks(range),
-                           .checkpoint_seq = seq,
-                           .valid_at = std::max(seq, next.image_valid_at)};
-  std::shared_ptr<const CheckpointOverlay> overlay =
-      image_.GetApplying() ? image_.GetApplying() : std::make_shared<CheckpointOverlay>();
-  if (seq > image_.GetSeq()) {
+  ImageBlocks blocks{.range = WidenToBlocks(range),
+                     .checkpoint_seq = seq,
+                     .valid_at = std::max(seq, next.image_valid_at)};
+  std::shared_ptr<const CheckpointOverlay> overlay = image_.GetApplying();
+  if (!overlay || layer != nullptr) overlay = std::make_shared<CheckpointOverlay>();
+  if (layer != nullptr) {
+    blocks.cut = layer->cut;
+    blocks.checkpoint_seq = layer->cut.last_seq;
+    blocks.valid_at = layer->cut.first_seq;
+  } else if (seq > image_.GetSeq()) {
     if (seq > records_.GetFinalSeq() || next.copy_target) {
       co_return Status(StatusCode::kConflict, "seq {} cannot be checkpointed yet", seq);
     }
+    // Y3 also holds for a cut that is not frozen yet.
+    const SnapshotId max_id = std::max(frozen_id, next.layers.frozen_id);
+    for (blocks.checkpoint_seq = image_.GetSeq(); blocks.checkpoint_seq < seq;
+         ++blocks.checkpoint_seq) {
+      if (records_.GetLive(blocks.checkpoint_seq + 1)->header.snapshot_id > max_id) break;
+    }
+    blocks.valid_at = std::max(blocks.checkpoint_seq, next.image_valid_at);
     const auto extended = std::make_shared<CheckpointOverlay>();
-    CLEAT_CO_RETURN_IF_ERROR(co_await image_.CollectOverlay(blocks.range, seq, *extended));
+    CLEAT_CO_RETURN_IF_ERROR(
+        co_await image_.CollectOverlay(blocks.range, blocks.checkpoint_seq, *extended));
     overlay = extended;
   }
-  const ChunkView view = image_.MakeView(overlay->extents, {WorkClass::kRepair});
+  const ChunkView view = layer != nullptr ? image_.MakeLayerView(*layer, {WorkClass::kRepair})
+                                          : image_.MakeView(overlay->extents, {WorkClass::kRepair});
   CLEAT_CO_ASSIGN_OR_RETURN(
       ExportedBlocks exported,
       co_await ExportBlocks(view, *overlay, blocks, changed_after, max_read_bytes, policy));
@@ -77,6 +101,11 @@ Task<Status> BlockTransfer::BeginCopy(Checkpoint target) {
 }
 
 void BlockTransfer::SetCopySourceBytes(uint64_t allocated_bytes) {
+  // The layers that are already copied need no more space, and each pass adds at most one chunk.
+  for (const Layer& layer : metadata_.GetNext().layers.frozen) {
+    const Image& image = image_.GetStack().GetImage(layer.number);
+    allocated_bytes -= std::min(allocated_bytes, image.GetSummary().allocated_bytes);
+  }
   copy_source_bytes_ = std::min(allocated_bytes, kChunkBytes);
   UpdateCopyGrowth();
 }
@@ -101,6 +130,9 @@ Task<Status> BlockTransfer::SetCopyTarget(std::optional<Checkpoint> target) {
     co_return Status(StatusCode::kConflict, "checkpoint {} has reached the copy's target {}",
                      next.checkpoint.seq, target->seq);
   }
+  // The copy may need the space of these layers.
+  if (target) layers_.MarkDeletedLayers(target->request_table.GetSnapshots());
+  next.layers.copy_cut = {};
   next.copy_target = std::move(target);
   next.copy_offset = 0;
   co_return co_await metadata_.SaveNext(/*is_requested=*/true);
@@ -118,6 +150,22 @@ Task<Status> BlockTransfer::WriteHoles(ImageBlocks blocks) {
   return owner_.Detach(ImportImage({std::move(blocks)}, ImportFilter::kHoles));
 }
 
+Task<Status> BlockTransfer::RepairSnapshot(SnapshotId id, ImageBlocks blocks) {
+  return owner_.Detach(layers_.RepairSnapshot(id, std::move(blocks)));
+}
+
+Status BlockTransfer::CheckAge(const ImageBlocks& blocks) const {
+  const ReplicaMetadata& next = metadata_.GetNext();
+  if (!blocks.cut.IsEmpty() && blocks.cut.last_id <= next.layers.frozen_id) {
+    return {StatusCode::kConflict, "snapshot {} is frozen already", blocks.cut.last_id};
+  }
+  const bool needs_target = next.copy_target && !PrecedesCopyTarget(blocks.cut, next);
+  const Seq min_seq = needs_target ? next.copy_target->seq : image_.GetSeq();
+  if (blocks.checkpoint_seq >= min_seq) return {};
+  return {StatusCode::kConflict, "blocks of checkpoint {} are older than seq {}",
+          blocks.checkpoint_seq, min_seq};
+}
+
 Task<Status> BlockTransfer::ImportImage(std::vector<ImageBlocks> batch, ImportFilter filter) {
   ReplicaMetadata& next = metadata_.GetNext();
   const bool omits_data = filter == ImportFilter::kHoles;
@@ -130,11 +178,7 @@ Task<Status> BlockTransfer::ImportImage(std::vector<ImageBlocks> batch, ImportFi
     CLEAT_CHECK(runs.empty() || runs.back().range.end() <= blocks.range.offset);
     CLEAT_CO_ASSIGN_OR_RETURN(std::vector<ImportedRun> decoded,
                               co_await DecodeBlocks(context_.images.scheduler, blocks));
-    const Seq min_seq = next.copy_target ? next.copy_target->seq : image_.GetSeq();
-    if (blocks.checkpoint_seq < min_seq) {
-      co_return Status(StatusCode::kConflict, "blocks of checkpoint {} are older than seq {}",
-                       blocks.checkpoint_seq, min_seq);
-    }
+    CLEAT_CO_RETURN_IF_ERROR(CheckAge(blocks));
     std::ranges::move(decoded, std::back_inserter(runs));
     valid_at = std::max(valid_at, blocks.valid_at);
     scope = std::max(scope, blocks.damage_scope);
@@ -148,6 +192,13 @@ Task<Status> BlockTransfer::ImportImage(std::vector<ImageBlocks> batch, ImportFi
       runs, filter == ImportFilter::kAll ? std::optional(scope) : std::nullopt));
   if (filter == ImportFilter::kIntact && runs.empty()) co_return Status();
   next.image_valid_at = std::max(next.image_valid_at, valid_at);
+  for (LayerList& layers = next.layers; const ImageBlocks& blocks : batch) {
+    layers.copied_seq = std::min(layers.copied_seq, blocks.checkpoint_seq);
+    if (PrecedesCopyTarget(blocks.cut, next) &&
+        (layers.copy_cut.IsEmpty() || blocks.cut.last_id < layers.copy_cut.last_id)) {
+      layers.copy_cut = blocks.cut;
+    }
+  }
   if (!runs.empty()) {
     const auto is_repair = [this](const ImportedRun& run) {
       return damage_.GetRanges().Contains(run.range);
@@ -196,6 +247,14 @@ Task<Status> BlockTransfer::InstallCopyTarget() {
   const ReplicaImage::Lock lock = co_await image_.AcquireLock();
   CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
   if (!next.copy_target) co_return Status(StatusCode::kConflict, "no copy is in progress");
+  if (const SnapshotCut cut = next.layers.copy_cut; !cut.IsEmpty()) {
+    CLEAT_COVER("store_copied_layer");
+    CLEAT_CO_RETURN_IF_ERROR(co_await layers_.ApplyCut(cut));
+    next.layers.copied_seq = cut.first_seq;
+    next.layers.copy_cut = {};
+    next.copy_offset = 0;
+    co_return co_await metadata_.SaveNext(/*is_requested=*/true);
+  }
   auto table_file = co_await checkpoints_.StoreRequestTable(*next.copy_target);
   next.copy_offset = 0;
   next.stable_epoch = next.sealed_epoch;

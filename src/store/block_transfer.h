@@ -14,6 +14,7 @@ namespace cleat {
 class CheckpointWriter;
 class DamagedRunRestorer;
 struct ImportedRun;
+class LayerWriter;
 enum class UpdateMode : uint8_t;
 
 // Returns the range around `offset` that one WriteImage must cover if the table is unreadable
@@ -23,7 +24,7 @@ ByteRange GetTableRepairRange(uint64_t offset);
 // Copies blocks out of one replica's image and into it, for catch-up (C3, C4) and repair (V1).
 class BlockTransfer {
  public:
-  BlockTransfer(const ReplicaParts& parts, CheckpointWriter& checkpoints,
+  BlockTransfer(const ReplicaParts& parts, CheckpointWriter& checkpoints, LayerWriter& layers,
                 DamagedRunRestorer& restorer);
   BlockTransfer(const BlockTransfer&) = delete;
 
@@ -33,9 +34,11 @@ class BlockTransfer {
   // Unless `policy` marks a damaged block, it fails with kCorruptData, with that block's offset in
   // the message. An unreadable block is marked only after kReadErrorTimeout of such attempts.
   // The records through `min_seq` count as checkpointed: fails with kConflict unless they may be.
+  // If a snapshot after `frozen_id` exists, the blocks are as of the first such one instead (Y3).
   Task<Result<ImageBlocks>> ReadImage(ByteRange range, std::optional<Seq> changed_after,
                                       uint64_t max_read_bytes,
-                                      DamagePolicy policy = DamagePolicy::kFail, Seq min_seq = 0);
+                                      DamagePolicy policy = DamagePolicy::kFail, Seq min_seq = 0,
+                                      SnapshotId frozen_id = kMaxSnapshotId);
   // Durably begins a copy towards `target`, replacing any other. Own checkpoints are suspended
   // until it ends. Fails with kConflict if the checkpoint has reached `target.seq`.
   Task<Status> BeginCopy(Checkpoint target);
@@ -57,7 +60,12 @@ class BlockTransfer {
   Task<Status> WriteIntactBlocks(std::vector<ImageBlocks> batch);
   // As WriteImage for the holes of `blocks` alone. It needs no disk space, and advances no copy.
   Task<Status> WriteHoles(ImageBlocks blocks);
-  // Makes the copied blocks durable, and then installs the target as the checkpoint.
+  // Replaces the damaged blocks of snapshot `id`. Fails with kNotFound if the replica or `blocks`
+  // lacks that snapshot.
+  Task<Status> RepairSnapshot(SnapshotId id, ImageBlocks blocks);
+  // Ends a pass over the whole chunk. If its blocks were those of a snapshot before the target, it
+  // freezes them, and the copy continues from offset zero (Y3). Otherwise it installs the target as
+  // the checkpoint.
   Task<Status> FinishCopy();
   // Ends the copy, if any, without installing its target. `image_valid_at` stays.
   Task<Status> AbortCopy();
@@ -71,7 +79,10 @@ class BlockTransfer {
   enum class ImportFilter : uint8_t { kAll, kIntact, kHoles };
 
   Task<Result<ImageBlocks>> ExportImage(ByteRange range, std::optional<Seq> changed_after,
-                                        uint64_t max_read_bytes, DamagePolicy policy, Seq min_seq);
+                                        uint64_t max_read_bytes, DamagePolicy policy, Seq min_seq,
+                                        SnapshotId frozen_id);
+  // Fails with kConflict if `blocks` is too old to be written.
+  Status CheckAge(const ImageBlocks& blocks) const;
   Task<Status> SetCopyTarget(std::optional<Checkpoint> target);
   Task<Status> ImportImage(std::vector<ImageBlocks> batch, ImportFilter filter);
   Task<Status> WriteRuns(const std::vector<ImportedRun>& runs, bool omits_data, UpdateMode mode);
@@ -84,6 +95,7 @@ class BlockTransfer {
   DamageTracker& damage_;
   ReplicaImage& image_;
   CheckpointWriter& checkpoints_;
+  LayerWriter& layers_;
   DamagedRunRestorer& restorer_;
   uint64_t copy_source_bytes_ = 0;
   uint64_t copy_growth_bytes_ = 0;

@@ -30,7 +30,7 @@ class Checkpointer final : private CheckpointSource {
   Task<Result<Checkpoint>> CheckpointNow() { return CheckpointThrough(UINT64_MAX); }
   // As CheckpointNow, but the records after `last_seq` stay retained.
   Task<Result<Checkpoint>> CheckpointThrough(Seq last_seq);
-  // No later discard may be checkpointed yet.
+  // No later discard, or deletion of a snapshot, may be checkpointed yet.
   Seq GetLastDiscardSeq() const;
 
   // ---- Only for the store

@@ -68,12 +68,7 @@ Task<Result<Buffer>> ChunkReader::ReadPublished(ByteRange range, WorkClass work_
   const ChunkView view = image_.MakeView(overlay, {work_class, metadata_.GetChunk().volume});
   CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes read, co_await view.Read(range));
   if (read.corrupt_ranges.empty()) co_return std::move(read.bytes);
-  // A failed sync may have undone writes under this read. That is a failed disk, not a bad block.
-  CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
-  CLEAT_COVER("store_read_found_corruption");
-  damage_.AddDamage(read.corrupt_ranges);
-  co_return Status(StatusCode::kCorruptData, "chunk {} is damaged at offset {}",
-                   metadata_.GetChunk(), read.corrupt_ranges.front().offset);
+  co_return damage_.CheckRead(read.corrupt_ranges);
 }
 
 Result<LeadingRun> ChunkReader::FindLeadingRun(ByteRange range) const {
@@ -87,6 +82,22 @@ Result<LeadingRun> ChunkReader::FindLeadingRun(ByteRange range) const {
 Task<Result<RangeDigest>> ChunkReader::ComputeDigest(ByteRange range, Seq seq,
                                                      uint64_t max_read_bytes) {
   return owner_.Detach(DigestAt(range, seq, max_read_bytes));
+}
+
+Task<Result<std::vector<ByteRange>>> ChunkReader::FindSnapshotDamage(ByteRange range) {
+  std::vector<ByteRange> ranges;
+  for (const ByteRange damaged : damage_.GetRanges().GetRanges()) {
+    if (damaged.Overlaps(range)) ranges.push_back(damaged.Intersect(range));
+  }
+  RangeDigest digest;
+  for (SnapshotId id = 0; !ranges.empty();) {
+    const Layer* layer = metadata_.GetNext().layers.FindSnapshotAfter(id);
+    if (layer == nullptr) break;
+    id = layer->cut.last_id;
+    const ChunkView view = image_.MakeLayerView(*layer, {WorkClass::kRepair});
+    CLEAT_CO_RETURN_IF_ERROR(co_await AddToDigest(view, ranges, digest));
+  }
+  co_return digest.corrupt_ranges;
 }
 
 Task<Result<RangeDigest>> ChunkReader::DigestAt(ByteRange range, Seq seq, uint64_t max_read_bytes) {
@@ -104,7 +115,10 @@ Task<Result<RangeDigest>> ChunkReader::DigestAt(ByteRange range, Seq seq, uint64
   CLEAT_CO_RETURN_IF_ERROR(co_await image_.CollectOverlay(range, seq, overlay));
   const ChunkView view = image_.MakeView(overlay.extents, {WorkClass::kRepair});
   CLEAT_CO_ASSIGN_OR_RETURN(RangeDigest digest, co_await DigestBlocks(view, range, max_read_bytes));
-  damage_.ReplaceDamage({&digest.range, 1}, digest.corrupt_ranges);
+  CLEAT_CO_ASSIGN_OR_RETURN(std::vector<ByteRange> damaged,
+                            co_await FindSnapshotDamage(digest.range));
+  std::ranges::copy(digest.corrupt_ranges, std::back_inserter(damaged));
+  damage_.ReplaceDamage({&digest.range, 1}, damaged);
   digest.has_recent_read_error = digest.has_read_error && !damage_.AddScanError();
   co_return digest;
 }

@@ -50,6 +50,8 @@ class ChunkReader {
  private:
   Task<Result<Buffer>> ReadPublished(ByteRange range, WorkClass work_class);
   Task<Result<RangeDigest>> DigestAt(ByteRange range, Seq seq, uint64_t max_read_bytes);
+  // Returns the part of the known damage in `range` that some snapshot still has.
+  Task<Result<std::vector<ByteRange>>> FindSnapshotDamage(ByteRange range);
 
   ReplicaOwner& owner_;
   ReplicaMetadataWriter& metadata_;

@@ -56,6 +56,16 @@ void DamageTracker::ReplaceDamage(std::span<const ByteRange> examined,
 
 void DamageTracker::AddDamage(std::span<const ByteRange> damaged) { ReplaceDamage({}, damaged); }
 
+Status DamageTracker::CheckRead(std::span<const ByteRange> damaged) {
+  if (damaged.empty()) return {};
+  // A failed sync may have undone writes under this read. That is a failed disk, not a bad block.
+  CLEAT_RETURN_IF_ERROR(metadata_.CheckUsable());
+  CLEAT_COVER("store_read_found_corruption");
+  AddDamage(damaged);
+  return {StatusCode::kCorruptData, "chunk {} is damaged at offset {}", metadata_.GetChunk(),
+          damaged.front().offset};
+}
+
 // The waiters run from here, and not inside the operation that found the damage.
 Task<Status> DamageTracker::SaveDamage() {
   Status status;

@@ -36,6 +36,8 @@ class DamageTracker {
   // Of the `examined` ranges, only the `damaged` ones stay damaged.
   void ReplaceDamage(std::span<const ByteRange> examined, std::span<const ByteRange> damaged);
   void AddDamage(std::span<const ByteRange> damaged);
+  // Adds the `damaged` ranges of a client's read, and returns its error if there is any.
+  Status CheckRead(std::span<const ByteRange> damaged);
   // Counts a read error of a digest or a copy. Returns whether they have lasted for
   // kReadErrorTimeout.
   bool AddScanError();

@@ -5,6 +5,7 @@
 #include "base/buffer.h"
 #include "base/byte_range.h"
 #include "base/ids.h"
+#include "store/snapshot_cut.h"
 
 namespace cleat {
 
@@ -23,6 +24,7 @@ struct ImageBlocks {
   Seq valid_at = 0;        // and none after this one.
   Buffer encoded;          // Opaque outside the store. Validated when it is written.
   DamageScope damage_scope = DamageScope::kOutdatedOrHole;
+  SnapshotCut cut;  // Y3. Empty unless they are the blocks of a frozen layer.
 };
 
 // What a copy does at a damaged block.

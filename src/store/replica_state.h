@@ -36,7 +36,9 @@ struct ReplicaState : DamageState {
   // Every seq through this one is checkpointed, at or below the floor, or live and durable.
   Seq contiguous_seq = 0;
   std::optional<CopyProgress> copy;
-  uint64_t allocated_bytes = 0;
+  uint64_t allocated_bytes = 0;  // Of all layers.
+  SnapshotId frozen_id = 0;      // Each snapshot through this ID is in a layer, or deleted.
+  Seq copied_seq = 0;            // A copy needs only the blocks that changed after this seq.
 
   bool IsPartial() const { return floor.seq != 0; }
 };

@@ -13,11 +13,10 @@
 #include "store/image/image_id.h"
 #include "store/replica/admission_control.h"
 #include "store/replica/local_replica.h"
+#include "store/store_files.h"
 
 namespace cleat {
 namespace {
-
-constexpr std::string_view kImageSuffix = ".image";
 
 std::string GetFilePrefix(uint64_t shard_index) {
   return fmt::format("{}{}-", kStoreFilePrefix, shard_index);
@@ -47,7 +46,12 @@ class LocalStore final : public Store {
         images_(runtime_, disk, disk_scheduler_, options.cache_bytes, options.max_open_image_count),
         scheduler_(runtime.clock, disk_scheduler_, log_, options.cache_bytes,
                    options.max_open_image_count),
-        context_{log_, images_, scheduler_, tasks_, GetFilePrefix(options.shard_index)},
+        context_{log_,
+                 images_,
+                 scheduler_,
+                 tasks_,
+                 GetFilePrefix(options.shard_index),
+                 options.merges_layers},
         last_image_id_(log_.GetGeneration() << 32),
         failure_timer_(runtime.clock) {}
 
@@ -119,11 +123,10 @@ std::shared_ptr<LocalReplica> LocalStore::MakeReplica(ReplicaMetadata metadata,
                                                       std::shared_ptr<LogEntry> entry) {
   const uint64_t shard_index =
       log_.IsMerged() ? GetImageShardIndex(metadata.image_id) : options_.shard_index;
-  std::string file_name =
-      fmt::format("{}chunk-{}-{:x}{}", GetFilePrefix(shard_index), metadata.chunk,
-                  GetImageFileId(metadata.image_id), kImageSuffix);
+  std::string file_stem = fmt::format("{}chunk-{}-{:x}", GetFilePrefix(shard_index), metadata.chunk,
+                                      GetImageFileId(metadata.image_id));
   return std::make_shared<LocalReplica>(context_, std::move(metadata), std::move(entry),
-                                        std::move(file_name));
+                                        std::move(file_stem));
 }
 
 Status LocalStore::ReplayEntry(std::shared_ptr<LogEntry> entry, RecoveredState& state) {
@@ -209,7 +212,7 @@ Task<Status> LocalStore::Recover(std::vector<std::shared_ptr<LogEntry>> entries,
   CLEAT_CO_RETURN_IF_ERROR(RebuildReplicas(std::move(entries)));
   TaskWindow version_checks;
   for (const auto& [chunk, replica] : replicas_) {
-    version_checks.Add(replica->CheckImageVersion());
+    version_checks.Add(replica->RecoverImages());
     co_await version_checks.WaitUntilBelow(kUrgentDepth);
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await version_checks.Drain());
@@ -221,10 +224,10 @@ Task<Status> LocalStore::Recover(std::vector<std::shared_ptr<LogEntry>> entries,
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await overflow_reads.Drain());
   for (const auto& [chunk, replica] : replicas_) {
-    replica->FinishRecovery(files.erase(replica->GetFileName()) > 0);
+    replica->FinishRecovery(files);
   }
   co_await RemoveUnusableFiles();
-  // A crash came between a replica's deletion and the removal of its file.
+  // A crash came between the deletion of a replica or a layer and the removal of its file.
   for (const std::string& name : files) {
     if (IsOwnFile(name, kImageSuffix)) co_await RemoveUnneededFile(name);
   }

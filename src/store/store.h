@@ -20,6 +20,7 @@ struct StoreOptions {
   // See DiskScheduler::LimitOperationBytes. IoOptions::bulk_write_latency needs it off.
   bool splits_transfers = true;
   bool upgrades_images = true;  // Those of earlier releases, in the background.
+  bool merges_layers = true;    // Those of deleted snapshots, in the background.
 };
 
 struct StoreStats {

@@ -7,6 +7,7 @@
 #include "store/overflow_log.h"
 #include "store/record_log.h"
 #include "store/replica_state.h"
+#include "store/snapshot_reader.h"
 
 namespace cleat {
 
@@ -29,6 +30,7 @@ class StoredReplica {
   virtual RecordLog& GetRecordLog() = 0;
   virtual OverflowLog& GetOverflowLog() = 0;
   virtual ChunkReader& GetReader() = 0;
+  virtual SnapshotReader& GetSnapshotReader() = 0;
   virtual Checkpointer& GetCheckpointer() = 0;
   virtual BlockTransfer& GetBlockTransfer() = 0;
   virtual DamageTracker& GetDamageTracker() = 0;

@@ -24,6 +24,8 @@ Task<Status> ImageCopier::CopyImage() {
   for (const SyncSource& source : session_.ListSources()) {
     status = replica_.GetState().copy ? Status() : co_await BeginCopy(source);
     if (status.ok()) status = co_await CopyBlocks(source);
+    // Y3. There is one more pass for each snapshot that the replica lacks.
+    while (status.ok() && replica_.GetState().copy) status = co_await CopyBlocks(source);
     if (status.ok()) {
       CLEAT_COVER("copy_finished");
       co_return status;
@@ -69,7 +71,7 @@ Task<Status> ImageCopier::CopyBlocks(SyncSource source) {
   const uint32_t step_bytes = replica_.GetContext().options.copy_step_bytes;
   const ReadImageRequest request{.address = session_.GetAddress(source),
                                  .min_checkpoint_seq = progress->target_seq,
-                                 .changed_after = replica_.GetState().checkpoint_seq,
+                                 .changed_after = replica_.GetState().copied_seq,
                                  .max_read_bytes = step_bytes};
   std::ignore = co_await ReplaceTablePages(source, request);
   ImagePrefetcher prefetcher(progress->next_offset, step_bytes, [&](ByteRange range) {
@@ -177,12 +179,14 @@ Task<Result<ImagePrefetcher::Step>> ImageCopier::ReadBlocks(SyncSource source,
   Semaphore::Permit permit = co_await session_.GetBudget().copy_steps.Acquire();
   const CopyReceiverState state{replica_.GetState().image_valid_at, IsBlockedByDamage()};
   Result<Packet<ImageHeader>> response = co_await session_.CallSource(
-      source, kReadImage, {.body = request, .trailer = Buffer::CopyFrom(ViewBytes(state))});
+      source, kReadImage,
+      {.body = request, .trailer = EncodeReceiverState(state, replica_.GetState().frozen_id)});
   CLEAT_CO_RETURN_IF_ERROR(response);
   context.metrics.copied_bytes += response->payload.size();
   replica_.GetCopyRounds().AddBytes(response->payload.size());
-  CLEAT_CO_ASSIGN_OR_RETURN(ImageBlocks blocks,
-                            DecodeImage(response->body, std::move(response->payload)));
+  CLEAT_CO_ASSIGN_OR_RETURN(
+      ImageBlocks blocks,
+      DecodeImage(response->body, std::move(response->payload), response->trailer.view()));
   std::string_view trailer = response->trailer.view();
   blocks.damage_scope =
       std::min(ConsumeStruct<DamageScope>(trailer).value_or(DamageScope()), DamageScope::kNone);
@@ -211,9 +215,12 @@ Task<Status> ImageCopier::CopyHolesFrom(SyncSource source) {
   while (!request.range.empty()) {
     CLEAT_CO_ASSIGN_OR_RETURN(
         Packet<ImageHeader> response,
-        co_await session_.CallSource(source, kReadImage, {request, Buffer::CopyFrom("holes")}));
-    CLEAT_CO_ASSIGN_OR_RETURN(const ImageBlocks blocks,
-                              DecodeImage(response.body, std::move(response.payload)));
+        co_await session_.CallSource(source, kReadImage,
+                                     {request, Buffer::CopyFrom("holes"),
+                                      EncodeReceiverState({}, replica_.GetState().frozen_id)}));
+    CLEAT_CO_ASSIGN_OR_RETURN(
+        const ImageBlocks blocks,
+        DecodeImage(response.body, std::move(response.payload), response.trailer.view()));
     if (blocks.range.offset != request.range.offset) {
       co_return Status(StatusCode::kInvalidArgument, "the source sent another range");
     }

@@ -72,6 +72,17 @@ Task<Packet<Empty>> EncodeRecords(const std::vector<Record>& records, SliceCount
   co_return packet;
 }
 
+Task<Result<RangeDigest>> StartDigest(Replica& replica, const DigestRequest& request,
+                                      SnapshotSelector snapshot) {
+  const uint64_t max_read_bytes = std::min(request.max_read_bytes, kMaxDigestStepBytes);
+  if (snapshot.id == 0) {
+    return replica.GetReader().ComputeDigest(request.range, request.seq, max_read_bytes);
+  }
+  replica.RaiseStableSeq(request.seq);
+  return replica.GetStored().GetSnapshotReader().ComputeDigest(snapshot.id, snapshot.base_id,
+                                                               request.range, max_read_bytes);
+}
+
 }  // namespace
 
 Response<SealResponse> ServeSeal(Replica& replica, Packet<ReplicaAddress> request) {
@@ -138,11 +149,12 @@ Response<ImageHeader> ServeReadImage(Replica& replica, Packet<ReadImageRequest> 
   const DamagePolicy policy =
       request.body.includes_damage != 0 ? DamagePolicy::kMark : DamagePolicy::kFail;
   co_return co_await ServeReadImageWithPolicy(replica, request.body,
-                                              omits_data ? DamagePolicy::kOmitData : policy);
+                                              omits_data ? DamagePolicy::kOmitData : policy,
+                                              DecodeFrozenId(request));
 }
 
 Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageRequest request,
-                                               DamagePolicy policy) {
+                                               DamagePolicy policy, SnapshotId frozen_id) {
   CLEAT_CO_RETURN_IF_ERROR(CheckBlockRange(request.range));
   if (replica.GetState().checkpoint_seq < request.min_checkpoint_seq) {
     // A source always holds the latest log, so a seq that is stable anywhere is stable here.
@@ -170,25 +182,29 @@ Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageReques
       ImageBlocks blocks,
       co_await replica.GetStored().GetBlockTransfer().ReadImage(
           request.range, changed_after, std::min(request.max_read_bytes, kMaxTransferBytes), policy,
-          request.min_checkpoint_seq));
+          request.min_checkpoint_seq, frozen_id));
   CLEAT_CHECK(replica.GetSealedEpoch() == request.address.epoch);  // C3
   const uint32_t crc = ComputeCrc32c(blocks.encoded.view());
   std::string trailer(ViewBytes(DamageScope()));
   trailer += ViewBytes(replica.GetState().allocated_bytes);
+  if (!blocks.cut.IsEmpty()) trailer += ViewBytes(blocks.cut);
   co_return Packet<ImageHeader>{{blocks.range, blocks.checkpoint_seq, blocks.valid_at, crc},
                                 std::move(blocks.encoded),
                                 Buffer::CopyFrom(trailer)};
 }
 
 Response<Empty> ServeRepair(Replica& replica, Packet<RepairRequest> request) {
+  std::string_view trailer = request.trailer.view();
+  const SnapshotId snapshot_id = ConsumeStruct<SnapshotId>(trailer).value_or(0);
   CLEAT_CO_ASSIGN_OR_RETURN(ImageBlocks blocks,
-                            DecodeImage(request.body.image, std::move(request.payload)));
+                            DecodeImage(request.body.image, std::move(request.payload), trailer));
   CLEAT_CO_RETURN_IF_ERROR(
       co_await replica.ChangeImage([&](BlockTransfer& transfer) -> Task<Status> {
         if (!replica.IsFollowing(request.body.address.epoch) || replica.GetState().copy ||
             replica.GetState().IsPartial()) {
           return MakeCompletedTask(Status(StatusCode::kConflict, "the replica is catching up"));
         }
+        if (snapshot_id != 0) return transfer.RepairSnapshot(snapshot_id, std::move(blocks));
         return transfer.WriteIntactBlocks({std::move(blocks)});
       }));
   co_return Packet<Empty>{};
@@ -207,15 +223,17 @@ Response<DigestResponse> ServeDigest(Replica& replica, Packet<DigestRequest> pac
     }
     co_await Sleep(clock, kConditionPollInterval);
   }
-  CLEAT_CO_ASSIGN_OR_RETURN(
-      const RangeDigest digest,
-      co_await replica.GetReader().ComputeDigest(
-          request.range, request.seq, std::min(request.max_read_bytes, kMaxDigestStepBytes)));
-  replica.RecordDigest(digest.range);
+  std::string_view trailer = packet.trailer.view();
+  const auto snapshot = ConsumeStruct<SnapshotSelector>(trailer).value_or(SnapshotSelector());
+  CLEAT_CO_ASSIGN_OR_RETURN(const RangeDigest digest,
+                            co_await StartDigest(replica, request, snapshot));
+  if (snapshot.id == 0) replica.RecordDigest(digest.range);
+  std::string payload(
+      ViewBytes(DigestDetails{digest.digest, digest.has_read_error, digest.has_recent_read_error}));
+  payload += ViewBytes(replica.GetState().frozen_id);
   co_return Packet<DigestResponse>{
       .body = {digest.range},
-      .payload = Buffer::CopyFrom(ViewBytes(
-          DigestDetails{digest.digest, digest.has_read_error, digest.has_recent_read_error})),
+      .payload = Buffer::CopyFrom(payload),
       .trailer = Buffer::CopyFrom(ViewArrayBytes<ByteRange>(digest.corrupt_ranges))};
 }
 
@@ -245,13 +263,28 @@ Result<std::vector<Record>> DecodeRecords(const Packet<Empty>& response) {
   return records;
 }
 
-Result<ImageBlocks> DecodeImage(const ImageHeader& header, Buffer payload) {
+Result<ImageBlocks> DecodeImage(const ImageHeader& header, Buffer payload,
+                                std::string_view trailer) {
   CLEAT_RETURN_IF_ERROR(CheckBlockRange(header.range));
   if (ComputeCrc32c(payload.view()) != header.payload_crc) {
     return Status(StatusCode::kUnavailable, "image blocks were damaged in transit");
   }
   const Seq valid_at = CLEAT_MUTATION("no_image_valid_at") ? 0 : header.valid_at;
-  return ImageBlocks{header.range, header.checkpoint_seq, valid_at, std::move(payload)};
+  ImageBlocks blocks{header.range, header.checkpoint_seq, valid_at, std::move(payload)};
+  if (ConsumeStruct<DamageScope>(trailer) && ConsumeStruct<uint64_t>(trailer)) {
+    blocks.cut = ConsumeStruct<SnapshotCut>(trailer).value_or(SnapshotCut());
+  }
+  return blocks;
+}
+
+Buffer EncodeReceiverState(const CopyReceiverState& state, SnapshotId frozen_id) {
+  return Buffer::CopyFrom(std::string(ViewBytes(state)).append(ViewBytes(frozen_id)));
+}
+
+SnapshotId DecodeFrozenId(const Packet<ReadImageRequest>& request) {
+  std::string_view trailer = request.trailer.view();
+  if (!ConsumeStruct<CopyReceiverState>(trailer)) return 0;
+  return ConsumeStruct<SnapshotId>(trailer).value_or(0);
 }
 
 }  // namespace cleat

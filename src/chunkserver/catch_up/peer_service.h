@@ -19,13 +19,17 @@ Result<Packet<Empty>> EncodeLostRecord(const Replica& replica,
                                        const Packet<ReplicaAddress>& request);
 Response<ImageHeader> ServeReadImage(Replica& replica, Packet<ReadImageRequest> request);
 Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageRequest request,
-                                               DamagePolicy policy);
+                                               DamagePolicy policy, SnapshotId frozen_id);
 Response<Empty> ServeRepair(Replica& replica, Packet<RepairRequest> request);
 Response<DigestResponse> ServeDigest(Replica& replica, Packet<DigestRequest> request);
 Response<Empty> ServeListDamage(Replica& replica, Packet<ListDamageRequest> request);
 
 // The client side of kFetch and kReadImage: validates what the source sent.
 Result<std::vector<Record>> DecodeRecords(const Packet<Empty>& response);
-Result<ImageBlocks> DecodeImage(const ImageHeader& header, Buffer payload);
+Result<ImageBlocks> DecodeImage(const ImageHeader& header, Buffer payload,
+                                std::string_view trailer);
+// The trailer of a ReadImageRequest.
+Buffer EncodeReceiverState(const CopyReceiverState& state, SnapshotId frozen_id);
+SnapshotId DecodeFrozenId(const Packet<ReadImageRequest>& request);
 
 }  // namespace cleat

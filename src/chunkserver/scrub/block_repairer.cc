@@ -24,6 +24,7 @@ ByteRange GetBounds(const RangeSet& ranges) {
 Task<Status> BlockRepairer::RepairBlocks(size_t target, RangeDigest damage) {
   // The source must be as new as any checkpoint that the target may take meanwhile.
   members_.LowerCheckpointLimitToStableSeq();
+  members_.DeselectBase();
   RangeSet ranges;
   for (const ByteRange range : damage.corrupt_ranges) ranges.Insert(range);
   Status failure;
@@ -38,7 +39,9 @@ Task<Status> BlockRepairer::RepairBlocks(size_t target, RangeDigest damage) {
       ++absent_count;
     }
   }
-  if (!ranges.IsEmpty() && failure.ok()) failure = co_await MergeFragments(target, ranges);
+  if (!ranges.IsEmpty() && failure.ok() && !members_.IsSnapshotSelected()) {
+    failure = co_await MergeFragments(target, ranges);
+  }
   if (ranges.IsEmpty()) {
     CLEAT_COVER("blocks_repaired");
     ++replica_.GetContext().metrics.repair_count;

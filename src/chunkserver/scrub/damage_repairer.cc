@@ -16,6 +16,11 @@ bool LacksSource(const Status& status) {
   return status.code() == StatusCode::kCorruptData || status.code() == StatusCode::kNotFound;
 }
 
+// A failure that leaves a source untried takes precedence.
+void KeepWorseFailure(Status& failure, const Status& status) {
+  if (!status.ok() && (failure.ok() || !LacksSource(status))) failure = status;
+}
+
 }  // namespace
 
 DamageRepairer::DamageRepairer(Replica& replica, const ReplicaGroup& group, MemberAccess& members,
@@ -95,11 +100,13 @@ Task<Status> DamageRepairer::RepairKnownDamage(size_t index) {
                             co_await members_.ListDamage(index));
   Status failure;
   for (ByteRange range : ranges) {
+    // These come first, because only a digest of the present contents clears known damage.
+    KeepWorseFailure(failure, co_await RepairSnapshots(index, range));
     while (!range.empty()) {
       const ByteRange rest = range;
       const Semaphore::Permit permit = co_await replica_.GetContext().verify_steps.Acquire();
       const Status status = (co_await RepairStep(index, range)).status();
-      if (!status.ok() && (failure.ok() || !LacksSource(status))) failure = status;
+      KeepWorseFailure(failure, status);
       if (range == rest) co_return status;
     }
   }
@@ -108,6 +115,30 @@ Task<Status> DamageRepairer::RepairKnownDamage(size_t index) {
   }
   // A voter that still has damage reports it again.
   if (failure.ok()) has_reported_damage_[index] = false;
+  co_return failure;
+}
+
+Task<Status> DamageRepairer::RepairSnapshots(size_t index, ByteRange range) {
+  Status failure;
+  for (const SnapshotSelector snapshot : members_.ListSnapshots()) {
+    const Status status = co_await RepairSnapshot(index, {snapshot.id}, range);
+    if (!members_.IsDeleted({snapshot.id})) KeepWorseFailure(failure, status);
+  }
+  co_return failure;
+}
+
+Task<Status> DamageRepairer::RepairSnapshot(size_t index, SnapshotSelector snapshot,
+                                            ByteRange range) {
+  Status failure;
+  while (!range.empty()) {
+    const Semaphore::Permit permit = co_await replica_.GetContext().verify_steps.Acquire();
+    const Semaphore::Permit hold = co_await members_.HoldCheckpoints(snapshot);
+    CLEAT_CO_ASSIGN_OR_RETURN(const RangeDigest digest,
+                              co_await members_.ComputeDigest(index, range, kRepairStepBytes));
+    range = ByteRange::FromBounds(digest.range.end(), range.end());
+    if (digest.corrupt_ranges.empty()) continue;
+    KeepWorseFailure(failure, co_await blocks_.RepairBlocks(index, digest));
+  }
   co_return failure;
 }
 

@@ -44,6 +44,9 @@ class DamageRepairer {
   // Examines the beginning of `range` and removes it from `range`, and repairs its damaged blocks.
   // Returns whether there was any. Fails as RepairLocal.
   Task<Result<bool>> RepairStep(size_t index, ByteRange& range);
+  // Repairs `range` in each snapshot. Fails as RepairLocal.
+  Task<Status> RepairSnapshots(size_t index, ByteRange range);
+  Task<Status> RepairSnapshot(size_t index, SnapshotSelector snapshot, ByteRange range);
 
   Replica& replica_;
   const ReplicaGroup& group_;

@@ -40,11 +40,28 @@ Response<Body> MemberAccess::Call(size_t index, Method<Request, Body> method,
   co_return co_await call;
 }
 
-Task<Semaphore::Permit> MemberAccess::HoldCheckpoints() {
+Task<Semaphore::Permit> MemberAccess::HoldCheckpoints(SnapshotSelector snapshot) {
   Semaphore::Permit lock = co_await lock_.Acquire();
   checkpoint_limit_ = sequencer_.GetLastSeq();
+  snapshot_ = snapshot;
+  if (IsSnapshotSelected()) LowerCheckpointLimitToStableSeq();
   co_return Semaphore::Permit(
       this, [this, lock = std::move(lock)](void*) { checkpoint_limit_ = UINT64_MAX; });
+}
+
+std::vector<SnapshotSelector> MemberAccess::ListSnapshots() const {
+  std::vector<SnapshotSelector> snapshots;
+  for (SnapshotId base_id = 0;
+       const SnapshotId id : replica_.GetStored().GetSnapshotReader().ListSnapshots()) {
+    snapshots.push_back({id, std::exchange(base_id, id)});
+  }
+  return snapshots;
+}
+
+bool MemberAccess::IsDeleted(SnapshotSelector snapshot) const {
+  return std::ranges::any_of(std::array{snapshot.id, snapshot.base_id}, [this](SnapshotId id) {
+    return id != 0 && !sequencer_.GetCommittedSnapshots().HasLiveSnapshot(id, id);
+  });
 }
 
 bool MemberAccess::IsAvailable(size_t index) const {
@@ -64,13 +81,15 @@ Task<Result<std::vector<ByteRange>>> MemberAccess::ListDamage(size_t index) {
 
 Task<Result<RangeDigest>> MemberAccess::ComputeDigest(size_t index, ByteRange range,
                                                       uint64_t max_read_bytes) {
-  CLEAT_CO_ASSIGN_OR_RETURN(
-      const Packet<DigestResponse> response,
-      co_await Call(index, kDigest, ServeDigest, {{{}, range, checkpoint_limit_, max_read_bytes}}));
+  CLEAT_CO_ASSIGN_OR_RETURN(const Packet<DigestResponse> response,
+                            co_await Call(index, kDigest, ServeDigest,
+                                          {.body = {{}, range, checkpoint_limit_, max_read_bytes},
+                                           .trailer = Buffer::CopyFrom(ViewBytes(snapshot_))}));
   std::string_view payload = response.payload.view();
   const std::optional<DigestDetails> details = ConsumeStruct<DigestDetails>(payload);
   if (!details)
     co_return Status(StatusCode::kInvalidArgument, "a DigestResponse lacks its DigestDetails");
+  frozen_ids_[index] = ConsumeStruct<SnapshotId>(payload).value_or(0);
   RangeDigest digest{.range = response.body.range,
                      .digest = details->digest,
                      .has_read_error = details->has_read_error != 0,
@@ -90,19 +109,25 @@ Task<Result<Packet<ImageHeader>>> MemberAccess::CopyBlocks(size_t source, size_t
                                                            ReadImageRequest request,
                                                            const RangeSet* selection) {
   request.min_checkpoint_seq = checkpoint_limit_;
-  CLEAT_CO_ASSIGN_OR_RETURN(Packet<ImageHeader> image,
-                            co_await Call(source, kReadImage, ServeReadImage, {request}));
+  const SnapshotId frozen_id = IsSnapshotSelected() ? snapshot_.id - 1 : frozen_ids_[target];
+  CLEAT_CO_ASSIGN_OR_RETURN(
+      Packet<ImageHeader> image,
+      co_await Call(source, kReadImage, ServeReadImage,
+                    {.body = request, .trailer = EncodeReceiverState({}, frozen_id)}));
   if (image.body.range.offset != request.range.offset || image.body.range.empty()) {
     co_return Status(StatusCode::kInvalidArgument, "the source sent another range");
   }
   if (selection != nullptr && !selection->Contains(image.body.range)) {
-    CLEAT_CO_ASSIGN_OR_RETURN(ImageBlocks blocks, DecodeImage(image.body, image.payload));
+    CLEAT_CO_ASSIGN_OR_RETURN(ImageBlocks blocks,
+                              DecodeImage(image.body, image.payload, image.trailer.view()));
     CLEAT_CO_ASSIGN_OR_RETURN(blocks, SelectBlocks(std::move(blocks), *selection));
     image.payload = std::move(blocks.encoded);
     image.body.payload_crc = ComputeCrc32c(image.payload.view());
   }
+  const Buffer trailer =
+      Buffer::CopyFrom(std::string(ViewBytes(snapshot_.id)).append(image.trailer.view()));
   CLEAT_CO_RETURN_IF_ERROR(
-      co_await Call(target, kRepair, ServeRepair, {{{}, image.body}, image.payload}));
+      co_await Call(target, kRepair, ServeRepair, {{{}, image.body}, image.payload, trailer}));
   co_return image;
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <vector>
 
 #include "chunkserver/catch_up/peer_service.h"
@@ -18,8 +19,13 @@ class MemberAccess {
 
   // No replica may be told of a stable seq above this one.
   Seq GetCheckpointLimit() const { return checkpoint_limit_; }
-  // Serializes steps, and holds checkpoints at the present last seq.
-  Task<Semaphore::Permit> HoldCheckpoints();
+  // Serializes steps, and holds checkpoints at the present last seq. With a `snapshot`, the step
+  // accesses that instead of the present contents.
+  Task<Semaphore::Permit> HoldCheckpoints(SnapshotSelector snapshot = {});
+  // Returns one snapshot for each layer, oldest first, with the previous one as its base.
+  std::vector<SnapshotSelector> ListSnapshots() const;
+  // Whether the snapshot or its base has been deleted.
+  bool IsDeleted(SnapshotSelector snapshot) const;
   bool IsAvailable(size_t index) const;
   Task<Result<std::vector<ByteRange>>> ListDamage(size_t index);
 
@@ -27,9 +33,12 @@ class MemberAccess {
   void LowerCheckpointLimitToStableSeq() {
     checkpoint_limit_ = std::min(checkpoint_limit_, sequencer_.GetStableSeq());
   }
+  bool IsSnapshotSelected() const { return snapshot_.id != 0; }
+  // Later digests cover the blocks that the snapshot shares with its base too.
+  void DeselectBase() { snapshot_.base_id = 0; }
   Task<Result<RangeDigest>> ComputeDigest(size_t index, ByteRange range, uint64_t max_read_bytes);
   // Copies the beginning of `request.range`, and returns what the target has written. With a
-  // `selection`, it writes only those ranges.
+  // `selection`, it writes only those ranges. The step has computed a digest of the target.
   Task<Result<Packet<ImageHeader>>> CopyBlocks(size_t source, size_t target,
                                                ReadImageRequest request,
                                                const RangeSet* selection = nullptr);
@@ -46,6 +55,8 @@ class MemberAccess {
   const Sequencer& sequencer_;
   Semaphore lock_{1};
   Seq checkpoint_limit_ = UINT64_MAX;
+  SnapshotSelector snapshot_;
+  std::array<SnapshotId, kReplicaCount> frozen_ids_{};  // As of each replica's last digest.
 };
 
 }  // namespace cleat

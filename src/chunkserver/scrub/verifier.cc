@@ -20,13 +20,35 @@ std::optional<size_t> FindOutlier(std::span<const uint64_t, kReplicaCount> diges
 }  // namespace
 
 Task<Result<Verifier::Step>> Verifier::VerifyStep(uint64_t offset, uint64_t max_read_bytes) {
+  ByteRange range = ByteRange::FromBounds(offset, kChunkBytes);
+  std::vector<SnapshotSelector> snapshots = members_.ListSnapshots();
+  if (snapshots.empty()) co_return co_await CompareRange({}, range, max_read_bytes);
+  range = replica_.GetStored().GetSnapshotReader().ClipToDataBytes(range, max_read_bytes);
+  snapshots.emplace_back();  // The present contents are last, as their digest records the progress.
+  Step step{.next_offset = range.end(), .is_repaired = true};
+  for (const SnapshotSelector snapshot : snapshots) {
+    for (ByteRange rest = range; !rest.empty();) {
+      const Result<Step> part = co_await CompareRange(snapshot, rest, max_read_bytes);
+      if (members_.IsDeleted(snapshot)) break;
+      CLEAT_CO_RETURN_IF_ERROR(part);
+      if (step.finding.ok()) step.finding = part->finding;
+      step.is_repaired &= part->is_repaired;
+      step.read_bytes += part->read_bytes;
+      rest = ByteRange::FromBounds(part->next_offset, rest.end());
+    }
+  }
+  co_return step;
+}
+
+Task<Result<Verifier::Step>> Verifier::CompareRange(SnapshotSelector snapshot, ByteRange range,
+                                                    uint64_t max_read_bytes) {
   const Semaphore::Permit permit = co_await replica_.GetContext().verify_steps.Acquire();
-  const Semaphore::Permit hold = co_await members_.HoldCheckpoints();
-  CLEAT_CO_ASSIGN_OR_RETURN(
-      const Digests digests,
-      co_await ComputeDigests(ByteRange::FromBounds(offset, kChunkBytes), max_read_bytes));
-  const ByteRange range = digests[0].range;
-  Step step{.next_offset = range.end()};
+  const Semaphore::Permit hold = co_await members_.HoldCheckpoints(snapshot);
+  CLEAT_CO_ASSIGN_OR_RETURN(const Digests digests, co_await ComputeDigests(range, max_read_bytes));
+  range = digests[0].range;
+  // A snapshot's digest is zero if nothing has changed.
+  const bool is_unchanged = snapshot.id != 0 && digests[0].digest == 0;
+  Step step{.next_offset = range.end(), .read_bytes = is_unchanged ? kBlockBytes : max_read_bytes};
   Status repair;
   std::array<uint64_t, kReplicaCount> values{};
   for (size_t index = 0; index < kReplicaCount; ++index) {
@@ -47,9 +69,12 @@ Task<Result<Verifier::Step>> Verifier::VerifyStep(uint64_t offset, uint64_t max_
                  replica_.GetChunk(), range.offset, range.end());
       const std::optional<size_t> outlier = FindOutlier(values);
       repair = step.finding;
-      if (outlier) repair = co_await blocks_.RepairDifference(*outlier, range);
+      if (outlier && snapshot.id == 0) repair = co_await blocks_.RepairDifference(*outlier, range);
     }
-    RecordDifference(range, /*is_unrepaired=*/!repair.ok());
+    RecordDifference(snapshot.id, range, /*is_unrepaired=*/!repair.ok());
+  }
+  if (!step.finding.ok() && snapshot.id != 0) {
+    step.finding = step.finding.WithContext(fmt::format("snapshot {}", snapshot.id));
   }
   if (!step.finding.ok()) spdlog::error("{}; repair: {}", step.finding, repair);
   step.is_repaired = repair.ok();
@@ -84,7 +109,7 @@ Task<Status> Verifier::ScrubOnce(uint64_t& offset) {
     // The next attempt resumes here. Meanwhile other chunks get the permit.
     CLEAT_CO_RETURN_IF_ERROR(step);
     offset = step->next_offset;
-    if (offset < kChunkBytes) co_await context.scrub_rate.Consume(kScrubStepBytes);
+    if (offset < kChunkBytes) co_await context.scrub_rate.Consume(step->read_bytes);
   }
   CLEAT_COVER("scrub_finished");
   ++context.metrics.scrub_count;
@@ -110,10 +135,13 @@ Task<Result<Verifier::Digests>> Verifier::ComputeDigests(ByteRange range, uint64
   }
 }
 
-void Verifier::RecordDifference(ByteRange range, bool is_unrepaired) {
+void Verifier::RecordDifference(SnapshotId snapshot_id, ByteRange range, bool is_unrepaired) {
   if (is_unrepaired) {
     difference_offset_ = range.offset;
-  } else if (difference_offset_ && range.Overlaps({*difference_offset_, 1})) {
+    difference_snapshot_id_ = snapshot_id;
+  } else if (difference_offset_ && range.Overlaps({*difference_offset_, 1}) &&
+             (snapshot_id == difference_snapshot_id_ ||
+              members_.IsDeleted({difference_snapshot_id_}))) {
     difference_offset_.reset();
   } else {
     return;

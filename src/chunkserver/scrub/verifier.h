@@ -16,13 +16,15 @@ class Verifier {
     // Why the replicas were not identical, if so. A repair was then attempted.
     Status finding;
     bool is_repaired = false;
+    uint64_t read_bytes = 0;  // An estimate, for each replica.
   };
 
   Verifier(Replica& replica, MemberAccess& members, BlockRepairer& blocks)
       : replica_(replica), members_(members), blocks_(blocks) {}
 
   bool HasUnrepairedDifference() const { return difference_offset_.has_value(); }
-  // Compares about `max_read_bytes` of data from the block-aligned `offset` on.
+  // Compares about `max_read_bytes` of data from the block-aligned `offset` on, in the present
+  // contents and in each snapshot.
   Task<Result<Step>> VerifyStep(uint64_t offset, uint64_t max_read_bytes);
   // Verifies the whole chunk about once in each scrub interval. Never completes.
   Task<> RunScrubs();
@@ -30,15 +32,19 @@ class Verifier {
  private:
   using Digests = std::array<RangeDigest, kReplicaCount>;  // By the index of MemberAccess.
 
+  // Compares the start of `range`.
+  Task<Result<Step>> CompareRange(SnapshotSelector snapshot, ByteRange range,
+                                  uint64_t max_read_bytes);
   Task<Result<Digests>> ComputeDigests(ByteRange range, uint64_t max_read_bytes);
   // Advances `offset` to the end of the chunk, or to the step that fails.
   Task<Status> ScrubOnce(uint64_t& offset);
-  void RecordDifference(ByteRange range, bool is_unrepaired);
+  void RecordDifference(SnapshotId snapshot_id, ByteRange range, bool is_unrepaired);
 
   Replica& replica_;
   MemberAccess& members_;
   BlockRepairer& blocks_;
   std::optional<uint64_t> difference_offset_;  // No two replicas agree in the step from here.
+  SnapshotId difference_snapshot_id_ = 0;
 };
 
 }  // namespace cleat

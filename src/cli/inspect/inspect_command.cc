@@ -162,7 +162,8 @@ class Inspector {
  private:
   Task<Status> InspectShard(Disk& disk, const std::vector<std::string>& files,
                             uint32_t shard_index) {
-    StoreOptions store_options{.shard_index = shard_index, .upgrades_images = false};
+    StoreOptions store_options{
+        .shard_index = shard_index, .upgrades_images = false, .merges_layers = false};
     if (const Result<LogFile> log = co_await LogFile::Open(disk, shard_index); log.ok()) {
       store_options.log_bytes = log->GetSuperblock().log_bytes;
     }
@@ -220,6 +221,8 @@ class Inspector {
          {"contiguous_seq", state.contiguous_seq},
          {"image_valid_at", state.image_valid_at},
          {"allocated_bytes", state.allocated_bytes},
+         {"snapshot_id", state.frozen_id},
+         {"snapshot_layers", replica.GetSnapshotReader().ListSnapshots()},
          {"records", records}});
     rows_.push_back({fmt::to_string(chunk.volume.value), fmt::to_string(chunk.index),
                      fmt::to_string(state.sealed_epoch), fmt::to_string(state.started_epoch),
@@ -234,17 +237,21 @@ class Inspector {
   void SalvageImages(const std::vector<std::string>& files, uint32_t shard_index) {
     // A merged log has the images of all earlier shards.
     const bool is_only_log = !std::ranges::binary_search(files, GetLogFileName(1));
-    const std::regex pattern(fmt::format(R"({}{}-chunk-(\d+)\.(\d+)-([0-9a-f]{{1,16}})\.image)",
-                                         kStoreFilePrefix,
-                                         is_only_log ? R"(\d+)" : fmt::to_string(shard_index)));
+    const std::regex pattern(
+        fmt::format(R"({}{}-chunk-(\d+)\.(\d+)-([0-9a-f]{{1,16}})(?:\.(\d{{1,10}}))?\.image)",
+                    kStoreFilePrefix, is_only_log ? R"(\d+)" : fmt::to_string(shard_index)));
+    std::map<fs::path, ImageFiles> replicas;  // By export file.
     for (const std::string& name : files) {
       std::smatch match;
       if (!std::regex_match(name, match, pattern)) continue;
-      const fs::path path = options_.export_directory / match.format("volume-$1-chunk-$2-image-$3");
+      ImageFiles& images =
+          replicas[options_.export_directory / match.format("volume-$1-chunk-$2-image-$3")];
+      images.image_id = std::stoull(match[3], nullptr, 16);
+      images.paths[match[4].matched ? std::stoull(match[4]) : 0] = options_.data_directory / name;
+    }
+    for (const auto& [path, images] : replicas) {
       RangeSet damage;
-      const Status status =
-          SalvageImage(options_.data_directory / name, std::stoull(match[3], nullptr, 16),
-                       export_ranges_, path, damage);
+      const Status status = SalvageImage(images, export_ranges_, path, damage);
       AddIfError(status);
       if (!status.ok()) continue;
       AddExport(images_.emplace_back(), path, damage);

@@ -46,6 +46,11 @@ class SalvageFile final : public SalvageOutput {
     return WriteRange(range, {});
   }
 
+  Status ResetRange(ByteRange range) const override {
+    damage_.Erase(range);
+    return WriteRange(range, {});
+  }
+
   Status WriteFragments(const BlockFragments& fragments) const override {
     CLEAT_RETURN_IF_ERROR(WriteRange({fragments.offset, kBlockBytes}, fragments.ViewBlock()));
     for (const ByteRange range : fragments.ListMissingRanges()) {
@@ -74,14 +79,18 @@ bool ReadImageBlock(const UniqueFd& image, uint64_t offset, std::string& block) 
 
 }  // namespace
 
-Status SalvageImage(const std::filesystem::path& image_path, uint64_t image_id,
-                    const std::vector<ByteRange>& ranges, const std::filesystem::path& path,
-                    RangeSet& damage) {
-  const UniqueFd image(open(image_path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (image.get() < 0) return Status::FromErrno(errno, image_path.string());
+Status SalvageImage(const ImageFiles& images, const std::vector<ByteRange>& ranges,
+                    const std::filesystem::path& path, RangeSet& damage) {
   SalvageFile file(path, ranges, damage);
   CLEAT_RETURN_IF_ERROR(file.CreateFile());
-  return SalvageImageBlocks(std::bind_front(ReadImageBlock, std::cref(image)), image_id, file);
+  for (const auto& [layer_number, image_path] : images.paths) {
+    const UniqueFd image(open(image_path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (image.get() < 0) return Status::FromErrno(errno, image_path.string());
+    CLEAT_RETURN_IF_ERROR(
+        SalvageImageBlocks(std::bind_front(ReadImageBlock, std::cref(image)), images.image_id,
+                           /*has_lower_layer=*/layer_number != images.paths.begin()->first, file));
+  }
+  return {};
 }
 
 Task<BlockFragments> SalvageFragments(Runtime& runtime, StoredReplica& replica, uint64_t offset) {

@@ -5,6 +5,7 @@
 // than those that it adds to `damage`.
 
 #include <filesystem>
+#include <map>
 #include <vector>
 
 #include "base/range_set.h"
@@ -14,10 +15,15 @@
 
 namespace cleat {
 
+// The layers of one replica.
+struct ImageFiles {
+  uint64_t image_id = 0;
+  std::map<uint64_t, std::filesystem::path> paths;  // By layer number.
+};
+
 // Writes the blocks of an image file, without the store's log. Blocks meanwhile.
-Status SalvageImage(const std::filesystem::path& image_path, uint64_t image_id,
-                    const std::vector<ByteRange>& ranges, const std::filesystem::path& path,
-                    RangeSet& damage);
+Status SalvageImage(const ImageFiles& images, const std::vector<ByteRange>& ranges,
+                    const std::filesystem::path& path, RangeSet& damage);
 
 // Returns the intact bytes of a damaged block of the replica's image.
 Task<BlockFragments> SalvageFragments(Runtime& runtime, StoredReplica& replica, uint64_t offset);

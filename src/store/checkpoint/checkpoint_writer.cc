@@ -40,13 +40,39 @@ Task<> RenewCachedPayloads(const ExtentMap& overlay, Log& log, ImageUpdate& upda
 
 }  // namespace
 
-CheckpointWriter::CheckpointWriter(const ReplicaParts& parts, SlotReclaimer& reclaimer)
+CheckpointWriter::CheckpointWriter(const ReplicaParts& parts, SlotReclaimer& reclaimer,
+                                   LayerWriter& layers)
     : context_(parts.context),
       metadata_(parts.metadata),
       records_(parts.records),
       damage_(parts.damage),
       image_(parts.image),
-      reclaimer_(reclaimer) {}
+      reclaimer_(reclaimer),
+      layers_(layers) {}
+
+SnapshotCut CheckpointWriter::FindNextCut() const {
+  const ReplicaMetadata& next = metadata_.GetNext();
+  const Seq seq = next.checkpoint.seq;
+  if (seq >= records_.GetFinalSeq()) return {};
+  const SnapshotId id = records_.GetLive(seq + 1)->header.snapshot_id;
+  if (id <= next.layers.frozen_id) return {};
+  return {next.layers.frozen_id + 1, id, seq, seq};
+}
+
+Task<Status> CheckpointWriter::ApplyDeletions() {
+  ReplicaMetadata& next = metadata_.GetNext();
+  if (records_.GetLastDiscardSeq() <= next.checkpoint.seq) co_return Status();
+  SnapshotTable snapshots = next.checkpoint.request_table.GetSnapshots();
+  records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
+    if (record->header.seq <= records_.GetFinalSeq()) snapshots.Apply(record->header);
+  });
+  const SnapshotCut cut = FindNextCut();
+  if (!cut.IsEmpty() && !snapshots.HasLiveSnapshot(cut.first_id, cut.last_id)) {
+    next.layers.frozen_id = cut.last_id;
+  }
+  if (!layers_.MarkDeletedLayers(snapshots)) co_return Status();
+  co_return co_await metadata_.SaveNext(/*is_requested=*/false);
+}
 
 bool CheckpointWriter::ShouldMergeGenerations() const {
   constexpr size_t kMaxGenerationChanges = 32;
@@ -57,6 +83,10 @@ bool CheckpointWriter::ShouldMergeGenerations() const {
 Task<Status> CheckpointWriter::WriteCheckpoint(Seq limit_seq, uint64_t max_charge, bool is_retry) {
   ReplicaMetadata& next = metadata_.GetNext();
   CLEAT_CHECK(limit_seq <= records_.GetFinalSeq() && !next.copy_target);
+  if (is_retry) CLEAT_CO_RETURN_IF_ERROR(co_await ApplyDeletions());
+  if (const SnapshotCut cut = FindNextCut(); !cut.IsEmpty()) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await layers_.ApplyCut(cut));
+  }
   ImageUpdate update = image_.MakeUpdate(WorkClass::kCheckpoint);
   // The log is freed only at the end. A retry may need the disk space for its writes.
   update.AllowDeferredPunches([&log = context_.log, is_retry] {
@@ -74,6 +104,7 @@ Task<Status> CheckpointWriter::WriteCheckpoint(Seq limit_seq, uint64_t max_charg
   next.stable_epoch = std::max(next.stable_epoch, stable_epoch_);
   Status status;
   if (!overlay->extents.IsEmpty()) {
+    next.layers.copied_seq = 0;  // These records may overwrite later blocks (C4).
     image_.SetApplying(overlay, checkpoint.seq);
     status = co_await image_.BeginUpdate(update, /*is_requested=*/false);
     co_await update.WaitForSlice();  // One log write resumes all checkpoints of a round.
@@ -112,9 +143,11 @@ Task<Checkpoint> CheckpointWriter::CollectRecords(uint64_t max_charge, Seq min_s
   for (uint64_t charge = 0; checkpoint.seq < std::min(limit_seq, records_.GetFinalSeq()) &&
                             (charge < max_charge || checkpoint.seq < min_seq);) {
     if (checkpoint.seq % kPrefetchedRecordCount == 0) records_.PrefetchAfter(checkpoint.seq);
-    const std::shared_ptr<LoggedRecord> record = records_.GetLive(++checkpoint.seq);
+    const std::shared_ptr<LoggedRecord> record = records_.GetLive(checkpoint.seq + 1);
     CLEAT_CHECK(record != nullptr);  // P3: only a partial replica lacks a final record.
     const RecordHeader& header = record->header;
+    if (header.snapshot_id > next.layers.frozen_id) break;  // Y1
+    ++checkpoint.seq;
     checkpoint.request_table.Apply(header);
     overlay.Insert(record);
     if (header.type == RecordType::kWrite) update.MarkWritten(header.range);
@@ -132,6 +165,10 @@ Task<Status> CheckpointWriter::InstallCheckpoint(Checkpoint checkpoint,
   CLEAT_CHECK(image_.IsLocked());
   const Seq seq = checkpoint.seq;
   next.checkpoint = std::move(checkpoint);
+  const SnapshotTable& snapshots = next.checkpoint.request_table.GetSnapshots();
+  // A copy omits the cuts of deleted snapshots.
+  next.layers.frozen_id = std::max(next.layers.frozen_id, snapshots.GetLatestId());
+  layers_.MarkDeletedLayers(snapshots);
   if (seq >= next.floor.seq || CLEAT_MUTATION("any_copy_clears_floor")) next.floor = {};
   if (seq >= next.overflow_seq) next.overflow_seq = 0;
   next.has_request_table_file = table_file != nullptr;

@@ -4,6 +4,7 @@
 
 #include "store/checkpoint/slot_reclaimer.h"
 #include "store/image/image_update.h"
+#include "store/layers/layer_writer.h"
 #include "store/replica/chunk_view.h"
 #include "store/replica/replica_parts.h"
 
@@ -12,7 +13,7 @@ namespace cleat {
 // Writes one replica's final records into its image, and makes the resulting checkpoint durable.
 class CheckpointWriter {
  public:
-  CheckpointWriter(const ReplicaParts& parts, SlotReclaimer& reclaimer);
+  CheckpointWriter(const ReplicaParts& parts, SlotReclaimer& reclaimer, LayerWriter& layers);
   CheckpointWriter(const CheckpointWriter&) = delete;
 
   // The stable seq was last set in this epoch.
@@ -20,7 +21,7 @@ class CheckpointWriter {
 
   // The next three require the image's lock, and their Tasks must be awaited.
 
-  // See CheckpointSource::RunCheckpoint. It covers no record after `limit_seq`.
+  // See CheckpointSource::RunCheckpoint. It covers no record after `limit_seq`, and stops at a cut.
   Task<Status> WriteCheckpoint(Seq limit_seq, uint64_t max_charge, bool is_retry);
   // Returns null if the table stays in the metadata: the log has room for it, or the disk has none.
   Task<std::shared_ptr<OverflowFile>> StoreRequestTable(const Checkpoint& checkpoint);
@@ -35,6 +36,11 @@ class CheckpointWriter {
 
  private:
   bool ShouldMergeGenerations() const;
+  // Applies the deletions of snapshots among the final records, ahead of their checkpoint: that may
+  // need the space which they free.
+  Task<Status> ApplyDeletions();
+  // Returns the cut between the checkpoint and the next record, which is final.
+  SnapshotCut FindNextCut() const;
   Task<Checkpoint> CollectRecords(uint64_t max_charge, Seq min_seq, Seq limit_seq,
                                   CheckpointOverlay& overlay, ImageUpdate& update);
 
@@ -44,6 +50,7 @@ class CheckpointWriter {
   DamageTracker& damage_;
   ReplicaImage& image_;
   SlotReclaimer& reclaimer_;
+  LayerWriter& layers_;
   Epoch stable_epoch_ = 0;
   std::shared_ptr<OverflowFile> request_table_file_;  // That of the next metadata, if any.
 };

@@ -36,15 +36,25 @@ Task<Status> SlotReclaimer::RunFreeing() {
   while (metadata_.CheckUsable().ok() && !damage_.IsRetired() &&
          !metadata_.GetNext().unfreed.range.empty()) {
     co_await context_.images.scheduler.WaitForSlice(WorkClass::kRepair);
-    if (!(co_await FreeNextBlocks()).ok()) co_await Sleep(context_.images.clock, kDiskRetryDelay);
+    ReplicaImage::Lock lock = co_await image_.AcquireLock();
+    const Status status = co_await FreeNextBlocks();
+    lock.reset();
+    if (!status.ok()) co_await Sleep(context_.images.clock, kDiskRetryDelay);
   }
   is_freeing_ = false;
   co_return Status();
 }
 
+Task<Status> SlotReclaimer::FreeAllBlocks() {
+  while (!metadata_.GetNext().unfreed.range.empty()) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await FreeNextBlocks());
+  }
+  co_return Status();
+}
+
 Task<Status> SlotReclaimer::FreeNextBlocks() {
   ReplicaMetadata& next = metadata_.GetNext();
-  const ReplicaImage::Lock lock = co_await image_.AcquireLock();
+  if (next.unfreed.range.empty()) co_return Status();
   ImageUpdate update = image_.MakeUpdate(WorkClass::kRepair);
   Status status = co_await image_.BeginUpdate(update, /*is_requested=*/false);
   if (freeing_range_.empty()) {

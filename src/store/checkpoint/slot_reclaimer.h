@@ -17,9 +17,12 @@ class SlotReclaimer {
   void AddDeferredRange(ByteRange range);
   // Starts freeing, if the durable metadata lists any block.
   void ScheduleFreeing();
+  // Call before the head is frozen. Requires the image's lock.
+  Task<Status> FreeAllBlocks();
 
  private:
   Task<Status> RunFreeing();
+  // Requires the image's lock.
   Task<Status> FreeNextBlocks();
 
   ReplicaContext& context_;

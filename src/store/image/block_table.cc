@@ -62,6 +62,20 @@ void TablePage::MarkAllDamaged() {
   for (Sector& sector : sectors_) sector.states.fill(BlockState::kDamaged);
 }
 
+void TablePage::InheritBlocks(const TablePage& lower, LayerNumber lower_number) {
+  for (size_t sector_index = 0; sector_index < kSectorsPerTablePage; ++sector_index) {
+    const Sector& source = lower.sectors_[sector_index];
+    Sector& sector = sectors_[sector_index];
+    sector.seqs = source.seqs;
+    for (size_t index = 0; index < kBlocksPerTableSector; ++index) {
+      const BlockState state = source.states[index];
+      if (state == BlockState::kHole) continue;
+      sector.states[index] = BlockState::kInherited;
+      sector.crcs[index] = state == BlockState::kInherited ? source.crcs[index] : lower_number;
+    }
+  }
+}
+
 std::optional<uint64_t> TablePage::FindTableId(std::string_view bytes) {
   while (const std::optional<Sector> sector = ConsumeStruct<Sector>(bytes)) {
     if (sector->version == kImageVersion && sector->crc == ComputeSectorCrc(*sector))
@@ -170,7 +184,7 @@ MergedSeqs TablePage::GetMergedSeqs(uint64_t offset) const {
 uint64_t TablePage::CountAllocatedBlocks() const {
   uint64_t block_count = 0;
   for (const Sector& sector : sectors_) {
-    block_count += kBlocksPerTableSector - std::ranges::count(sector.states, BlockState::kHole);
+    block_count += std::ranges::count_if(sector.states, IsAllocated);
   }
   return block_count;
 }

@@ -32,7 +32,15 @@ enum class BlockState : uint8_t {
   kAlternateSlot = 2,
   kDamaged = 3,
   kFragmented = 4,  // The slots hold BlockFragments. The entry's checksum is their generation.
+  kInherited = 5,   // A lower layer has the block. The entry's checksum is that layer's number.
 };
+
+// Orders the images of one replica. The first has zero, and a number is never given to another.
+using LayerNumber = uint32_t;
+
+constexpr bool IsAllocated(BlockState state) {
+  return state != BlockState::kHole && state != BlockState::kInherited;
+}
 
 // Returns where the block at chunk `offset` is in the image file, if it is in `slot`.
 constexpr uint64_t GetFileOffset(uint64_t offset, BlockState slot) {
@@ -44,6 +52,12 @@ constexpr uint64_t GetFileOffset(uint64_t offset, BlockState slot) {
 // truncated file.
 inline constexpr uint64_t kImageFileBytes =
     GetFileOffset(kChunkBytes, BlockState::kAlternateSlot) + kBlockBytes;
+
+// A frozen layer stores its summary in one of two slots, which follow that block.
+inline constexpr uint64_t kSummarySlotBytes = 64 * kKiB;
+constexpr uint64_t GetSummaryOffset(uint32_t slot_index) {
+  return kImageFileBytes + slot_index * kSummarySlotBytes;
+}
 
 // The number of the image's update that wrote a table page, modulo 2^32. It is zero in the pages of
 // logs before version 4.
@@ -116,12 +130,17 @@ class TablePage {
                 GenerationRange generations, Seq page_seq = kUnknownSeq);
   // For a new page that replaces an unreadable one: no block is a hole until SetBlock says so.
   void MarkAllDamaged();
+  // Y2. For a new page: takes the holes, the seq values and the owners of `lower`, the page of
+  // layer `lower_number`.
+  void InheritBlocks(const TablePage& lower, LayerNumber lower_number);
   // Writes kBlockBytes to `output`.
   void Encode(uint64_t table_id, uint64_t page_index, PageGeneration generation,
               char* output) const;
 
   BlockState GetState(uint64_t offset) const { return GetSector(offset).states[GetIndex(offset)]; }
   BlockChecksum GetChecksum(uint64_t offset) const;
+  // The block is kInherited.
+  LayerNumber GetOwner(uint64_t offset) const { return GetChecksum(offset).value; }
   // Whether the block is kDamaged only because its sector failed its checksum, and has not been
   // written since. Its slots then hold its contents. If the sector was still recognizable, the
   // block's checksum has `has_hash`, and the unverified value of its entry, or zero for a hole.
@@ -140,7 +159,7 @@ class TablePage {
   void SetMergedSeq(uint64_t offset, Seq seq);
   MergedSeqs GetMergedSeqs(uint64_t offset) const;
 
-  // Blocks that are not holes.
+  // Blocks that are neither holes nor inherited.
   uint64_t CountAllocatedBlocks() const;
   // The highest of the sectors that passed their checksums in Decode.
   std::optional<PageGeneration> GetGeneration() const { return generation_; }

@@ -71,10 +71,13 @@ ImageContext::ImageContext(Runtime& runtime, Disk& disk, DiskScheduler& schedule
       pages(std::max(kMinCachedPages, cache_bytes / sizeof(CachedTablePage))),
       pinned_pages(kMaxPinnedPages) {}
 
-Image::Image(ImageContext& context, uint64_t id, std::string file_name, ImageSummary summary,
-             bool was_interrupted)
+Image::Image(ImageContext& context, ImageStack& stack, uint64_t id, LayerNumber number,
+             std::string file_name, ImageSummary summary, bool was_interrupted)
     : context_(context),
+      stack_(stack),
       id_(id),
+      cache_key_(++context.last_cache_key),
+      number_(number),
       file_name_(std::move(file_name)),
       summary_(std::move(summary)),
       was_interrupted_(was_interrupted) {}
@@ -92,7 +95,7 @@ TableIds Image::GetTableIds() const {
 LeadingRun Image::FindLeadingSpans(ByteRange range,
                                    absl::FunctionRef<bool(ByteRange)> is_written) const {
   const auto is_hole = [&](uint64_t index) {
-    return !IsMapped(index) && !is_written(GetTableSpan(index * kTablePageSpanBytes));
+    return !IsVisible(index) && !is_written(GetTableSpan(index * kTablePageSpanBytes));
   };
   uint64_t page_index = range.offset / kTablePageSpanBytes;
   const bool starts_with_hole = is_hole(page_index);
@@ -106,7 +109,7 @@ LeadingRun Image::FindLeadingSpans(ByteRange range,
 ByteRange Image::ClipToMappedSpans(ByteRange range, uint64_t span_count) const {
   uint64_t index = range.offset / kTablePageSpanBytes;
   for (; span_count > 0 && index * kTablePageSpanBytes < range.end(); ++index) {
-    if (IsMapped(index)) --span_count;
+    if (IsVisible(index)) --span_count;
   }
   return range.Intersect({0, index * kTablePageSpanBytes});
 }
@@ -121,14 +124,14 @@ void Image::RecordOpenResult(const Status& status) {
 }
 
 Task<Result<std::shared_ptr<File>>> Image::OpenFile(OpenMode mode) {
-  if (std::shared_ptr<File> cached = context_.files.Find(id_)) co_return cached;
+  if (std::shared_ptr<File> cached = context_.files.Find(cache_key_)) co_return cached;
   auto file = co_await context_.disk.Open(file_name_, OpenMode::kExisting);
   if (file.status().code() == StatusCode::kNotFound && mode == OpenMode::kCreate) {
     is_directory_synced_ = false;
     file = co_await context_.disk.Open(file_name_, mode);
   }
   RecordOpenResult(file.status());
-  if (file.ok()) context_.files.Insert(id_, *file);
+  if (file.ok()) context_.files.Insert(cache_key_, *file);
   // The cache may hold the descriptors that the next attempt needs.
   if (file.status().code() == StatusCode::kUnavailable) context_.files.ShrinkTo(0);
   co_return file;
@@ -144,7 +147,7 @@ Status Image::CheckOpenFailure() const {
 Task<Status> Image::CheckFile() {
   // A checkpoint that cannot create the file keeps retrying, which keeps the result current.
   if (!HasContents()) co_return CheckOpenFailure();
-  Result<std::shared_ptr<File>> file = context_.files.Find(id_);
+  Result<std::shared_ptr<File>> file = context_.files.Find(cache_key_);
   if (!*file) {
     file = co_await context_.disk.Open(file_name_, OpenMode::kExisting);
     RecordOpenResult(file.status());
@@ -181,16 +184,16 @@ Task<Status> Image::CheckVersion() {
 }
 
 Task<Status> Image::RemoveFile() {
-  context_.files.Erase(id_);
+  context_.files.Erase(cache_key_);
   for (uint64_t index = 0; index < summary_.mapped_pages.size() * 64; ++index) {
-    if (IsMapped(index)) context_.pages.Erase({id_, index});
+    if (IsMapped(index)) context_.pages.Erase({cache_key_, index});
   }
   const Status status = co_await context_.disk.Remove(file_name_);
   co_return status.code() == StatusCode::kNotFound ? Status() : status;
 }
 
 Task<Result<Buffer>> Image::ReadFile(ByteRange file_range) {
-  std::shared_ptr<File> file = context_.files.Find(id_);
+  std::shared_ptr<File> file = context_.files.Find(cache_key_);
   if (!file) {
     auto opened = co_await OpenFile(OpenMode::kExisting);
     if (opened.status().code() == StatusCode::kNotFound) {
@@ -232,10 +235,10 @@ Task<bool> Image::IsBadSector(uint64_t file_offset) {
 
 Task<Result<std::shared_ptr<CachedTablePage>>> Image::LoadPage(uint64_t page_index) {
   CLEAT_CHECK(IsMapped(page_index));
-  std::shared_ptr<CachedTablePage> page = context_.pages.Find({id_, page_index});
+  std::shared_ptr<CachedTablePage> page = context_.pages.Find({cache_key_, page_index});
   if (!page) {
     page = std::make_shared<CachedTablePage>();
-    context_.pages.Insert({id_, page_index}, page);
+    context_.pages.Insert({cache_key_, page_index}, page);
     co_await ReadPages(page_index, TablePages(1, page));
   }
   while (!page->load_status) co_await page->loaded.Wait();
@@ -247,11 +250,12 @@ Task<TablePages> Image::LoadPages(uint64_t first_index, uint64_t end_index) {
   TablePages pages;
   std::vector<std::pair<uint64_t, TablePages>> batches;  // The arguments of ReadPages.
   for (uint64_t index = first_index; index < end_index; ++index) {
-    if (!IsMapped(index)) continue;
-    std::shared_ptr<CachedTablePage>& page = pages.emplace_back(context_.pages.Find({id_, index}));
+    if (!HasPage(index)) continue;
+    std::shared_ptr<CachedTablePage>& page =
+        pages.emplace_back(context_.pages.Find({cache_key_, index}));
     if (page) continue;
     page = std::make_shared<CachedTablePage>();
-    context_.pages.Insert({id_, index}, page);
+    context_.pages.Insert({cache_key_, index}, page);
     if (batches.empty() || index - batches.back().first >= kItemsPerSlice) {
       batches.emplace_back(index, TablePages());
     }
@@ -288,8 +292,8 @@ Task<> Image::ReadPages(uint64_t first_index, TablePages pages) {
                                         summary_.GetSeqBound(index))
                    : bytes.status();
     // An update may have replaced the page meanwhile.
-    if (!page->load_status->ok() && context_.pages.Find({id_, index}) == page) {
-      context_.pages.Erase({id_, index});
+    if (!page->load_status->ok() && context_.pages.Find({cache_key_, index}) == page) {
+      context_.pages.Erase({cache_key_, index});
     }
     page->loaded.NotifyAll();
   }
@@ -300,7 +304,7 @@ Task<TablePages> Image::ReloadTablePages(ByteRange range) {
   const uint64_t first_index = range.offset / kTablePageSpanBytes;
   const uint64_t end_index = AlignUp(range.end(), kTablePageSpanBytes) / kTablePageSpanBytes;
   for (uint64_t index = first_index; index < end_index; ++index) {
-    if (IsMapped(index)) context_.pages.EraseUnlessPinned({id_, index});
+    if (IsMapped(index)) context_.pages.EraseUnlessPinned({cache_key_, index});
   }
   return LoadPages(first_index, end_index);
 }
@@ -319,10 +323,11 @@ Task<Result<VerifiedBytes>> Image::Read(ByteRange range) {
 
 Task<Result<VerifiedBytes>> Image::ReadWithinPage(ByteRange range) {
   const uint64_t page_index = range.offset / kTablePageSpanBytes;
-  if (!IsMapped(page_index)) {
+  if (!HasPage(page_index)) {
+    if (IsVisible(page_index)) return ReadFromLayer(range, number_);
     return MakeCompletedTask<Result<VerifiedBytes>>(VerifiedBytes{AllocateZeros(range.length)});
   }
-  const std::shared_ptr<CachedTablePage> page = context_.pages.Find({id_, page_index});
+  const std::shared_ptr<CachedTablePage> page = context_.pages.Find({cache_key_, page_index});
   const bool is_loaded = page && page->load_status && page->load_status->ok();
   return is_loaded ? ReadSlots(range, page->table) : LoadPageAndRead(range);
 }
@@ -339,7 +344,8 @@ Task<Result<VerifiedBytes>> Image::ReadSlots(ByteRange range, const TablePage& t
   for (uint64_t offset = range.offset; offset < range.end();) {
     uint64_t end = offset + kBlockBytes;
     const BlockState state = table.GetState(offset);
-    while (end < range.end() && table.GetState(end) == state && state != BlockState::kFragmented) {
+    while (end < range.end() && table.GetState(end) == state && state != BlockState::kFragmented &&
+           (state != BlockState::kInherited || table.GetOwner(end) == table.GetOwner(offset))) {
       end += kBlockBytes;
     }
     if (end - offset == range.length) return ReadSlot(range, table);
@@ -349,9 +355,10 @@ Task<Result<VerifiedBytes>> Image::ReadSlots(ByteRange range, const TablePage& t
   return Concatenate(std::move(reads), range.length);
 }
 
-// All blocks of `range` have one state. If that is kFragmented, it is one block.
+// All blocks of `range` have one state and one owner. If the state is kFragmented, it is one block.
 Task<Result<VerifiedBytes>> Image::ReadSlot(ByteRange range, const TablePage& table) {
   const BlockState state = table.GetState(range.offset);
+  if (state == BlockState::kInherited) return ReadFromLayer(range, table.GetOwner(range.offset));
   if (state == BlockState::kFragmented) {
     return ReadFragmentedBlock(range.offset, table.GetChecksum(range.offset).value);
   }
@@ -413,6 +420,10 @@ Task<Result<VerifiedBytes>> Image::ReadFragmentedBlock(uint64_t offset, PageGene
 }
 
 Task<Result<BlockFragments>> Image::ReadFragments(uint64_t offset) {
+  const OperationBarrier::Token token = stack_.GetReaders().BeginOperation();
+  if (Image* const owner = co_await FindBlockOwner(offset); owner != this) {
+    co_return co_await owner->ReadFragments(offset);
+  }
   BlockFragments fragments{.offset = offset, .base = {.seq = 0}};
   if (!IsMapped(offset / kTablePageSpanBytes)) {
     fragments.SetBytes(offset, AllocateZeros(kBlockBytes).view());
@@ -439,12 +450,20 @@ Task<Result<BlockFragments>> Image::ReadFragments(uint64_t offset) {
 }
 
 Task<MergedSeqs> Image::FindMergedSeqs(uint64_t offset) {
+  const OperationBarrier::Token token = stack_.GetReaders().BeginOperation();
+  if (Image* const owner = co_await FindBlockOwner(offset); owner != this) {
+    co_return co_await owner->FindMergedSeqs(offset);
+  }
   if (!IsMapped(offset / kTablePageSpanBytes)) co_return MergedSeqs();
   const auto page = co_await LoadPage(offset / kTablePageSpanBytes);
   co_return page.ok() ? (*page)->table.GetMergedSeqs(offset) : MergedSeqs();
 }
 
 Task<std::optional<ExpectedChecksum>> Image::FindExpectedChecksum(uint64_t offset) {
+  const OperationBarrier::Token token = stack_.GetReaders().BeginOperation();
+  if (Image* const owner = co_await FindBlockOwner(offset); owner != this) {
+    co_return co_await owner->FindExpectedChecksum(offset);
+  }
   if (!IsMapped(offset / kTablePageSpanBytes)) co_return std::nullopt;
   const auto page = co_await LoadPage(offset / kTablePageSpanBytes);
   if (page.ok() && (*page)->table.GetState(offset) == BlockState::kFragmented) {
@@ -483,8 +502,11 @@ Task<std::optional<ExpectedChecksum>> Image::FindExpectedChecksum(uint64_t offse
 
 Task<Result<BlockRun>> Image::FindRun(ByteRange range, Seq changed_after) {
   uint64_t page_index = range.offset / kTablePageSpanBytes;
-  if (!IsMapped(page_index)) {
-    while (page_index * kTablePageSpanBytes < range.end() && !IsMapped(page_index)) ++page_index;
+  if (!HasPage(page_index)) {
+    if (Image* const owner = stack_.FindPageOwner(page_index, number_)) {
+      co_return co_await owner->FindRun(range, changed_after);
+    }
+    while (page_index * kTablePageSpanBytes < range.end() && !IsVisible(page_index)) ++page_index;
     co_return BlockRun{range.Intersect({0, page_index * kTablePageSpanBytes})};
   }
   const uint64_t end = std::min(range.end(), (page_index + 1) * kTablePageSpanBytes);
@@ -495,11 +517,11 @@ Task<Result<BlockRun>> Image::FindRun(ByteRange range, Seq changed_after) {
   }
   CLEAT_CO_ASSIGN_OR_RETURN(const auto page, std::move(loaded));
   const TablePage& table = page->table;
-  const bool is_changed = table.GetSeq(range.offset) > changed_after;
+  const bool is_changed = GetBlockSeq(table, range.offset) > changed_after;
   BlockRun run{.range = {range.offset, 0},
                .has_data = table.GetState(range.offset) != BlockState::kHole};
   for (uint64_t offset = range.offset; offset < end; offset += kBlockBytes) {
-    const Seq seq = table.GetSeq(offset);
+    const Seq seq = GetBlockSeq(table, offset);
     const bool has_data = table.GetState(offset) != BlockState::kHole;
     if (has_data != run.has_data || (seq > changed_after) != is_changed) break;
     run.seq = std::max(run.seq, seq);

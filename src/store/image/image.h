@@ -20,6 +20,7 @@
 #include "store/disk_scheduler.h"
 #include "store/image/block_fragments.h"
 #include "store/image/block_table.h"
+#include "store/image/image_stack.h"
 #include "store/image/image_summary.h"
 #include "store/image/lru_cache.h"
 #include "store/image/table_span.h"
@@ -52,6 +53,12 @@ struct BlockRun {
   bool has_data = false;
 };
 
+// Selects what has changed above some layer. By default it selects all data, and no hole.
+struct ChangeFilter {
+  LayerNumber first_number = 0;  // Of the images whose data counts.
+  Seq discarded_after = kUnknownSeq;
+};
+
 struct CachedTablePage {
   TablePage table;
   std::optional<Status> load_status;  // Absent while it is being read.
@@ -69,19 +76,26 @@ struct ImageContext {
   std::mt19937_64& random;
   Disk& disk;
   DiskScheduler& scheduler;
-  LruCache<uint64_t, File> files;                                  // By image ID.
-  LruCache<std::pair<uint64_t, uint64_t>, CachedTablePage> pages;  // By image ID and page index.
+  LruCache<uint64_t, File> files;                                  // By cache key.
+  LruCache<std::pair<uint64_t, uint64_t>, CachedTablePage> pages;  // By cache key and page index.
   Semaphore pinned_pages;  // Table pages that updates hold until they commit.
   uint64_t written_bytes = 0;
+  uint64_t last_cache_key = 0;
 };
 
-// Every returned Task must be awaited. Not thread-safe.
+// Allocates the start of both summary slots, which is enough unless thousands of pages differ in
+// age.
+Task<Status> ReserveSummarySlots(File& file);
+
+// One file of an ImageStack. Reads return what it inherits from the layers below it too. Every
+// returned Task must be awaited. Not thread-safe.
 class Image {
  public:
   // `was_interrupted`: a crash may have interrupted an update after `summary` was stored.
-  Image(ImageContext& context, uint64_t id, std::string file_name, ImageSummary summary,
-        bool was_interrupted);
+  Image(ImageContext& context, ImageStack& stack, uint64_t id, LayerNumber number,
+        std::string file_name, ImageSummary summary, bool was_interrupted);
 
+  LayerNumber GetNumber() const { return number_; }
   const ImageSummary& GetSummary() const { return summary_; }
   // Call before each ImageUpdate, and make the summary durable.
   void CountUpdate();
@@ -90,8 +104,8 @@ class Image {
   const std::string& GetFileName() const { return file_name_; }
   // Whether the file is needed, and so whether its absence is damage.
   bool HasContents() const { return !summary_.mapped_pages.empty(); }
-  // A span that is not mapped is a hole.
-  bool IsSpanMapped(uint64_t offset) const { return IsMapped(offset / kTablePageSpanBytes); }
+  // A span that is not mapped, here or in a lower layer, is a hole.
+  bool IsSpanMapped(uint64_t offset) const { return IsVisible(offset / kTablePageSpanBytes); }
   // Returns the start of `range` whose spans are all holes, or all not. A span for which
   // `is_written` holds is no hole. `range` is not empty.
   LeadingRun FindLeadingSpans(ByteRange range, absl::FunctionRef<bool(ByteRange)> is_written) const;
@@ -127,10 +141,34 @@ class Image {
   // others, fails its checksum instead. Returns whether a block is within that timeout.
   bool TrackBadSectors();
 
+  // ---- For replicas with layers. The callers of the first two hold a token of the stack's
+  // readers.
+
+  // Returns the image whose table decides the contents of the block at `offset`.
+  Task<Image*> FindBlockOwner(uint64_t offset);
+  // `range` is block-aligned, and within one span. An unreadable table page counts as changed data.
+  Task<Result<std::vector<BlockRun>>> ListChangedRuns(ByteRange range, ChangeFilter filter);
+  // Returns the first span from `offset` on that this image maps itself, or an empty range.
+  ByteRange FindOwnSpan(uint64_t offset) const {
+    const uint64_t index = summary_.FindMappedPage(offset / kTablePageSpanBytes);
+    return index < kTablePageCount ? GetTableSpan(index * kTablePageSpanBytes) : ByteRange();
+  }
+  // No record after `seq` has changed a block of this image.
+  void SetMaxSeq(Seq seq) { max_seq_ = seq; }
+  // Makes the summary and all earlier writes durable, and returns the checksum for LoadSummary.
+  Task<Result<uint32_t>> StoreSummary(uint32_t slot_index);
+  // `update_count` includes the updates that were interrupted after the summary was stored.
+  Task<Status> LoadSummary(uint32_t slot_index, uint32_t crc, uint64_t update_count);
+  // The layer below has the same contents in these spans, of which `data_bytes` are allocated here.
+  Task<> UnmapSpans(ByteRange range, uint64_t data_bytes);
+  // Call once the unmapping is durable.
+  Task<Status> FreeSpans(ByteRange range);
+
   // No read or update is in progress.
   Task<Status> RemoveFile();
 
  private:
+  friend class ImageStack;
   friend class ImageUpdate;
 
   struct OpenFailure {
@@ -139,6 +177,20 @@ class Image {
   };
 
   bool IsMapped(uint64_t page_index) const { return summary_.IsMapped(page_index); }
+  // Whether a read that begins now may use the page.
+  bool HasPage(uint64_t page_index) const {
+    return IsMapped(page_index) && !hidden_range_.Overlaps({page_index * kTablePageSpanBytes, 1});
+  }
+  bool IsVisible(uint64_t page_index) const {
+    return HasPage(page_index) ||
+           (number_ != 0 && stack_.FindPageOwner(page_index, number_) != nullptr);
+  }
+  // Reads from the newest image through `max_number` that has the page of `range`.
+  Task<Result<VerifiedBytes>> ReadFromLayer(ByteRange range, LayerNumber max_number);
+  // Initializes the new `table` from the lower layer that has the page.
+  Task<Status> InheritPage(uint64_t page_index, TablePage& table);
+  // No record after this seq changed the block. `table` is of this image.
+  Seq GetBlockSeq(const TablePage& table, uint64_t offset) const;
   TableIds GetTableIds() const;
   void RecordOpenResult(const Status& status);
   // Fails if every attempt to open or create the file has failed for some seconds.
@@ -166,7 +218,12 @@ class Image {
                                             BlockChecksums checksums);
 
   ImageContext& context_;
-  uint64_t id_;
+  ImageStack& stack_;
+  uint64_t id_;  // The same for all images of a replica.
+  uint64_t cache_key_;
+  LayerNumber number_;
+  Seq max_seq_ = kUnknownSeq;
+  ByteRange hidden_range_;  // See UnmapSpans.
   std::string file_name_;
   ImageSummary summary_;
   ReadErrorStreak table_errors_;                       // Of updates.

@@ -20,7 +20,7 @@ BlockFragments ReadImageFragments(FileBlockReader read_block, uint64_t image_id,
 
 }  // namespace
 
-Status SalvageImageBlocks(FileBlockReader read_block, uint64_t image_id,
+Status SalvageImageBlocks(FileBlockReader read_block, uint64_t image_id, bool has_lower_layer,
                           const SalvageOutput& output) {
   constexpr GenerationRange kAnyGeneration{0, std::numeric_limits<PageGeneration>::max()};
   TableIds ids{.version1_id = image_id};
@@ -41,7 +41,10 @@ Status SalvageImageBlocks(FileBlockReader read_block, uint64_t image_id,
     }
     for (uint64_t offset = span.offset; offset < span.end(); offset += kBlockBytes) {
       const BlockState state = table.GetState(offset);
-      if (state == BlockState::kHole) continue;
+      if (has_lower_layer && state != BlockState::kInherited && table.GetSeq(offset) != 0) {
+        CLEAT_RETURN_IF_ERROR(output.ResetRange({offset, kBlockBytes}));
+      }
+      if (!IsAllocated(state)) continue;
       if (state == BlockState::kFragmented) {
         CLEAT_RETURN_IF_ERROR(output.WriteFragments(
             ReadImageFragments(read_block, image_id, offset, table.GetChecksum(offset).value)));

@@ -8,6 +8,13 @@
 namespace cleat {
 namespace {
 
+struct SummaryHeader {
+  uint64_t allocated_bytes = 0;
+  uint64_t table_id = 0;
+  uint32_t bitmap_word_count = 0;
+  uint32_t has_version1_pages = 0;
+};
+
 // Merges the two adjacent bounds that together span the fewest updates for their age.
 void MergeSeqBounds(std::vector<SeqBound>& bounds) {
   const auto compute_relative_span = [&bounds](auto bound) {
@@ -52,6 +59,13 @@ void ImageSummary::RecordPageWrite(uint64_t page_index, Seq highest_seq) {
   *generation = update_count;
 }
 
+void ImageSummary::UnmapPage(uint64_t page_index) {
+  page_generations.erase(
+      std::next(page_generations.begin(), static_cast<ptrdiff_t>(CountMappedPages(page_index))));
+  mapped_pages[page_index / 64] &= ~(uint64_t{1} << page_index % 64);
+  if (page_generations.empty()) mapped_pages.clear();
+}
+
 size_t ImageSummary::CountGenerationChanges() const {
   size_t change_count = 0;
   for (size_t index = 1; index < page_generations.size(); ++index) {
@@ -74,6 +88,28 @@ size_t ImageSummary::CountMappedPages(uint64_t end_index) const {
     page_count += std::popcount(mapped_pages[index] << (64 - bit_count));
   }
   return page_count;
+}
+
+std::string EncodeSummary(const ImageSummary& image) {
+  std::string bytes(ViewBytes(SummaryHeader{image.allocated_bytes, image.table_id,
+                                            static_cast<uint32_t>(image.mapped_pages.size()),
+                                            image.has_version1_pages}));
+  AppendImageFields(image, bytes);
+  AppendGenerationRuns(image, bytes);
+  AppendSeqBounds(image, bytes);
+  return bytes;
+}
+
+std::optional<ImageSummary> DecodeSummary(std::string_view bytes) {
+  const auto header = ConsumeStruct<SummaryHeader>(bytes);
+  if (!header) return std::nullopt;
+  ImageSummary image{.allocated_bytes = header->allocated_bytes,
+                     .table_id = header->table_id,
+                     .has_version1_pages = header->has_version1_pages != 0};
+  if (!ConsumeImageFields(bytes, header->bitmap_word_count, image)) return std::nullopt;
+  image.page_generations.resize(image.CountMappedPages(UINT64_MAX));
+  if (!ConsumeGenerationRuns(bytes, image) || !ConsumeSeqBounds(bytes, image)) return std::nullopt;
+  return image;
 }
 
 // The update count, the witness page, and the bitmap without its zero words. Before each eight

@@ -33,6 +33,8 @@ struct ImageSummary {
   Seq GetSeqBound(uint64_t page_index) const;
   // Maps the page, with the generation of the current update.
   void RecordPageWrite(uint64_t page_index, Seq highest_seq);
+  // The page is mapped.
+  void UnmapPage(uint64_t page_index);
   // Counts the mapped pages whose generation differs from that of the previous one.
   size_t CountGenerationChanges() const;
   // Returns the first mapped page from `first_index` on, or kTablePageCount if there is none.
@@ -56,6 +58,10 @@ struct ImageSummary {
   uint64_t table_id = 0;  // See MakeTableId. Zero until the first update of kImageVersion begins.
   bool has_version1_pages = false;
 };
+
+// For the file of a frozen layer.
+std::string EncodeSummary(const ImageSummary& image);
+std::optional<ImageSummary> DecodeSummary(std::string_view bytes);
 
 // The parts of its encoding. A Consume function returns false if `bytes` is malformed.
 void AppendImageFields(const ImageSummary& image, std::string& bytes);

@@ -67,12 +67,14 @@ Task<Status> CountBlocks(Task<TablePages> load, uint64_t& block_count) {
 void ImageUpdate::MarkDiscarded(ByteRange range) {
   for (uint64_t index = range.offset / kTablePageSpanBytes;
        index * kTablePageSpanBytes < range.end(); ++index) {
-    if (image_.IsMapped(index)) discarded_pages_.set(index);
+    if (image_.IsVisible(index)) discarded_pages_.set(index);
   }
 }
 
 void ImageUpdate::MarkTableRewritten() {
-  MarkDiscarded({0, kChunkBytes});  // So that Begin loads the pages.
+  for (uint64_t index = 0; index < kTablePageCount; ++index) {
+    if (image_.IsMapped(index)) discarded_pages_.set(index);  // So that Begin loads the page.
+  }
   rewrites_table_ = true;
 }
 
@@ -92,7 +94,8 @@ Status ImageUpdate::FailOnReadError(ByteRange range) {
 }
 
 Task<Status> ImageUpdate::Begin() {
-  if (!image_.HasContents() && written_spans_.GetPages().none()) co_return Status();
+  if (!image_.HasContents() && written_spans_.GetPages().none() && discarded_pages_.none())
+    co_return Status();
   page_permit_ = co_await image_.context_.pinned_pages.Acquire(
       (written_spans_.GetPages() | discarded_pages_).count());
   auto file = co_await image_.OpenFile(OpenMode::kCreate);
@@ -105,6 +108,8 @@ Task<Status> ImageUpdate::Begin() {
     // Gives the file its final size, because ext4 serializes direct writes that extend a file.
     CLEAT_CO_RETURN_IF_ERROR(
         co_await file_->Allocate({kImageFileBytes - kBlockBytes, kBlockBytes}));
+    // So that the image can be frozen and merged on a full disk.
+    if (image_.number_ != 0) CLEAT_CO_RETURN_IF_ERROR(co_await ReserveSummarySlots(*file_));
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await LoadDiscardedPages());
   if (!image_.was_interrupted_) co_return Status();
@@ -118,7 +123,8 @@ Task<Status> ImageUpdate::LoadDiscardedPages() {
   if (discarded_pages_.none()) co_return Status();
   TaskWindow loads;
   for (uint64_t index = 0; index < kTablePageCount && !loads.HasFailed(); ++index) {
-    if (!discarded_pages_[index] || image_.context_.pages.Find({image_.id_, index})) continue;
+    if (!discarded_pages_[index] || image_.context_.pages.Find({image_.cache_key_, index}))
+      continue;
     co_await Schedule(loads, kBlockBytes, [&] { return WaitForTable(GetTable(index)); });
   }
   co_return co_await loads.Drain();
@@ -145,6 +151,13 @@ Task<Result<TablePage*>> ImageUpdate::GetTable(uint64_t page_index) {
       co_return FailOnReadError({page_index * kTablePageSpanBytes, kTablePageSpanBytes});
     }
   }
+  if (!image_.IsMapped(page_index) && image_.IsVisible(page_index) &&
+      !changed_pages_.contains(page_index)) {
+    const auto inherited = std::make_shared<CachedTablePage>();
+    CLEAT_CO_RETURN_IF_ERROR(co_await image_.InheritPage(page_index, inherited->table));
+    inherited->load_status = Status();
+    changed_pages_.emplace(page_index, inherited);
+  }
   std::shared_ptr<CachedTablePage>& page = changed_pages_[page_index];
   if (page) co_return &page->table;
   page = std::make_shared<CachedTablePage>();
@@ -153,7 +166,7 @@ Task<Result<TablePage*>> ImageUpdate::GetTable(uint64_t page_index) {
     CLEAT_COVER("store_replaced_unreadable_table_page");
     page->table.MarkAllDamaged();
     needs_recount_ = true;
-    image_.context_.pages.Insert({image_.id_, page_index}, page);
+    image_.context_.pages.Insert({image_.cache_key_, page_index}, page);
   }
   co_return &page->table;
 }
@@ -163,7 +176,7 @@ void ImageUpdate::SetBlock(TablePage& table, uint64_t offset, BlockState state,
   const BlockState old_state = table.GetState(offset);
   table.SetBlock(offset, state, checksum, seq);
   if (state == BlockState::kDamaged) damage_.Insert({offset, kBlockBytes});
-  added_block_count_ += (state != BlockState::kHole) - (old_state != BlockState::kHole);
+  added_block_count_ += int64_t{IsAllocated(state)} - int64_t{IsAllocated(old_state)};
   if (is_freed || MayUseBothSlots(state)) return;
   const auto frees_slot = [&](BlockState slot) {
     return state != slot && (old_state == slot || MayUseBothSlots(old_state));
@@ -304,7 +317,7 @@ Task<Status> ImageUpdate::DiscardBlocks(ByteRange range, Seq seq, TaskWindow* pu
     CLEAT_CO_ASSIGN_OR_RETURN(TablePage* const table, co_await GetTable(index));
     const ByteRange part = range.Intersect({index * kTablePageSpanBytes, kTablePageSpanBytes});
     for (uint64_t offset = part.offset; offset < part.end(); offset += kBlockBytes) {
-      if (table->GetState(offset) != BlockState::kHole) ++unpunched_block_count_;
+      if (IsAllocated(table->GetState(offset))) ++unpunched_block_count_;
       SetBlock(*table, offset, BlockState::kHole, {}, seq, frees_now);
     }
     if (frees_now && is_deferring_) {
@@ -326,6 +339,7 @@ Task<Status> ImageUpdate::DiscardBlocks(ByteRange range, Seq seq, TaskWindow* pu
 
 Task<Status> ImageUpdate::FreeUnusedSlots(ByteRange span, Seq changed_after) {
   CLEAT_CHECK(span == GetTableSpan(span.offset));
+  if (!image_.IsMapped(span.offset / kTablePageSpanBytes)) co_return Status();
   const auto page = co_await image_.LoadPage(span.offset / kTablePageSpanBytes);
   // The repair of an unreadable page frees its slots.
   if (!page.ok()) co_return page.status().code() == StatusCode::kIoError ? Status() : page.status();
@@ -382,7 +396,8 @@ ImageUpdate::Pages ImageUpdate::SelectPagesForWrite(uint64_t first_index) {
       needed_count = pages.size();
       continue;
     }
-    std::shared_ptr<CachedTablePage> cached = image_.context_.pages.Find({image_.id_, index});
+    std::shared_ptr<CachedTablePage> cached =
+        image_.context_.pages.Find({image_.cache_key_, index});
     if (!cached || !cached->load_status || cached->table.HadDamagedSector()) break;
     pages.push_back(std::move(cached));
   }
@@ -461,7 +476,7 @@ void ImageUpdate::InstallPages() {
   }
   for (auto& [index, page] : std::exchange(changed_pages_, {})) {
     if (page->table.HadDamagedSector()) CollectDamage(index, page->table);
-    if (!image_.IsMapped(index)) image_.context_.pages.Insert({image_.id_, index}, page);
+    if (!image_.IsMapped(index)) image_.context_.pages.Insert({image_.cache_key_, index}, page);
     image_.summary_.RecordPageWrite(index, page->table.GetHighestSeq());
   }
 }
@@ -506,7 +521,7 @@ Task<Status> ImageUpdate::FreeOldSlots() {
 void ImageUpdate::Abort() {
   // The cached pages are ahead of the file, and the next update must start from the file.
   for (const auto& [index, page] : std::exchange(changed_pages_, {})) {
-    image_.context_.pages.Erase({image_.id_, index});
+    image_.context_.pages.Erase({image_.cache_key_, index});
   }
   image_.was_interrupted_ = true;
 }

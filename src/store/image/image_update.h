@@ -109,7 +109,7 @@ class ImageUpdate {
   using Pages = TablePages;
 
   bool IsTracked(uint64_t page_index) const {
-    return written_spans_.GetPages()[page_index] || image_.IsMapped(page_index);
+    return written_spans_.GetPages()[page_index] || image_.IsVisible(page_index);
   }
   // Reads concurrently the table pages that DiscardBlocks would read one at a time.
   Task<Status> LoadDiscardedPages();

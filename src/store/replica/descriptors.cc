@@ -30,6 +30,7 @@ constexpr uint32_t kHasRequestTableFile = 1 << 18;
 constexpr uint32_t kHasTableId = 1 << 19;  // From log version 5 on. It follows the unfreed blocks.
 constexpr uint32_t kHasNoVersion1Pages = 1 << 20;
 constexpr uint32_t kHasSeqBounds = 1 << 21;  // They follow the generations.
+constexpr uint32_t kHasLayerList = 1 << 22;  // It follows the damage fields.
 
 // Far more than a primary admits.
 constexpr uint64_t kMaxRequestTableWords = 1 << 20;
@@ -195,6 +196,7 @@ std::optional<Descriptor> DecodeMetadata(std::string_view bytes) {
       !ConsumeGenerations(bytes, header->flags, metadata.image) ||
       ((header->flags & kHasSeqBounds) != 0 && !ConsumeSeqBounds(bytes, metadata.image)) ||
       ((header->flags & kHasDamageFields) != 0 && !ConsumeDamageFields(bytes, metadata)) ||
+      ((header->flags & kHasLayerList) != 0 && !ConsumeLayerList(bytes, metadata.layers)) ||
       header->request_table_bytes > bytes.size()) {
     return std::nullopt;
   }
@@ -269,6 +271,7 @@ std::string EncodeDescriptor(const ReplicaMetadata& metadata) {
   const bool has_image_fields =
       !metadata.image.mapped_pages.empty() || metadata.image.update_count != 0;
   const bool has_hints = ViewBytes(metadata.hints) != ViewBytes(ReplicaHints());
+  const bool has_layer_list = metadata.layers != LayerList();
   const MetadataHeader header{
       .image_id = metadata.image_id,
       .chunk = metadata.chunk,
@@ -282,16 +285,17 @@ std::string EncodeDescriptor(const ReplicaMetadata& metadata) {
       .allocated_bytes = metadata.image.allocated_bytes,
       .copy_target_seq = metadata.copy_target ? metadata.copy_target->seq : 0,
       .copy_offset = metadata.copy_offset,
-      .flags =
-          kHasStableEpoch | kHasGenerationRuns | kHasCompactRequestTables |
-          (has_hints ? kHasHints : 0) | (metadata.unfreed.range.empty() ? 0 : kHasUnfreedBlocks) |
-          (metadata.is_updating_image ? kIsUpdatingImage : 0) |
-          (has_floor_fields ? kHasFloorFields : 0) | (has_damage_fields ? kHasDamageFields : 0) |
-          (has_image_fields ? kHasImageFields : 0) |
-          (metadata.image.table_id != 0 ? kHasTableId : 0) |
-          (metadata.image.has_version1_pages ? 0 : kHasNoVersion1Pages) |
-          (metadata.image.seq_bounds.empty() ? 0 : kHasSeqBounds) |
-          (metadata.has_request_table_file ? kHasRequestTableFile : 0),
+      .flags = kHasStableEpoch | kHasGenerationRuns | kHasCompactRequestTables |
+               (has_layer_list ? kHasLayerList : 0) | (has_hints ? kHasHints : 0) |
+               (metadata.unfreed.range.empty() ? 0 : kHasUnfreedBlocks) |
+               (metadata.is_updating_image ? kIsUpdatingImage : 0) |
+               (has_floor_fields ? kHasFloorFields : 0) |
+               (has_damage_fields ? kHasDamageFields : 0) |
+               (has_image_fields ? kHasImageFields : 0) |
+               (metadata.image.table_id != 0 ? kHasTableId : 0) |
+               (metadata.image.has_version1_pages ? 0 : kHasNoVersion1Pages) |
+               (metadata.image.seq_bounds.empty() ? 0 : kHasSeqBounds) |
+               (metadata.has_request_table_file ? kHasRequestTableFile : 0),
       .run_count = static_cast<uint32_t>(metadata.started_runs.size()),
       .bitmap_word_count = static_cast<uint32_t>(metadata.image.mapped_pages.size()),
       .request_table_bytes = static_cast<uint32_t>(table.size())};
@@ -306,6 +310,7 @@ std::string EncodeDescriptor(const ReplicaMetadata& metadata) {
   AppendGenerationRuns(metadata.image, bytes);
   if (!metadata.image.seq_bounds.empty()) AppendSeqBounds(metadata.image, bytes);
   if (has_damage_fields) AppendDamageFields(metadata, bytes);
+  if (has_layer_list) AppendLayerList(metadata.layers, bytes);
   bytes += table;
   if (metadata.copy_target) bytes += EncodeRequestTable(metadata.copy_target->request_table);
   return bytes;

@@ -12,6 +12,7 @@
 #include "replication/log_runs.h"
 #include "replication/record.h"
 #include "store/image/image_summary.h"
+#include "store/layers/layer_list.h"
 #include "store/replica_state.h"
 
 namespace cleat {
@@ -43,6 +44,7 @@ struct ReplicaMetadata {
   RangeSet damage;  // See ReplicaState.
   ReplicaHints hints;
   UnfreedBlocks unfreed;
+  LayerList layers;  // `image` and `unfreed` are those of the head.
 
   // The gap-free log begins after this seq.
   Seq GetBaseSeq() const { return std::max(checkpoint.seq, floor.seq); }

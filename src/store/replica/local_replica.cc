@@ -8,11 +8,11 @@
 namespace cleat {
 
 LocalReplica::LocalReplica(ReplicaContext& context, ReplicaMetadata metadata,
-                           std::shared_ptr<LogEntry> metadata_entry, std::string file_name)
+                           std::shared_ptr<LogEntry> metadata_entry, std::string file_stem)
     : ReplicaOwner(context.tasks),
       context_(context),
       metadata_(context, *this, std::move(metadata), std::move(metadata_entry)),
-      image_(GetParts(), std::move(file_name)) {}
+      image_(GetParts(), std::move(file_stem)) {}
 
 void LocalReplica::RecoverRecord(LoggedRecord record) {
   const ReplicaMetadata& durable = metadata_.GetDurable();
@@ -39,7 +39,8 @@ Task<> LocalReplica::RecoverOverflowRecord(LoggedRecord record) {
 Status LocalReplica::CheckRecoveredParts(bool has_image_file) {
   const ReplicaMetadata& durable = metadata_.GetDurable();
   if (image_.GetBlocks().HasContents() && !has_image_file) {
-    return {StatusCode::kCorruptData, "its image file {} is missing", GetFileName()};
+    return {StatusCode::kCorruptData, "its image file {} is missing",
+            image_.GetBlocks().GetFileName()};
   }
   if (durable.has_request_table_file && !checkpoints_.HasRequestTableFile()) {
     return {StatusCode::kCorruptData, "the overflow file of its request table is missing"};
@@ -53,7 +54,9 @@ Status LocalReplica::CheckRecoveredParts(bool has_image_file) {
   return {};
 }
 
-void LocalReplica::FinishRecovery(bool has_image_file) {
+void LocalReplica::FinishRecovery(absl::btree_set<std::string>& files) {
+  const bool has_image_file = files.contains(image_.GetBlocks().GetFileName());
+  for (const auto& image : image_.GetStack().GetImages()) files.erase(image->GetFileName());
   records_.AdvancePrefix();
   if (const Status status = CheckRecoveredParts(has_image_file); !status.ok()) {
     damage_.Retire(status);
@@ -64,17 +67,27 @@ void LocalReplica::FinishRecovery(bool has_image_file) {
   RefreshState();
 }
 
-Task<Status> LocalReplica::CheckImageVersion() {
-  const Status status = co_await image_.GetBlocks().CheckVersion();
-  if (status.code() != StatusCode::kCorruptData) co_return status;
+Task<Status> LocalReplica::RecoverImages() {
+  Status status = co_await layers_.RecoverLayers();
+  if (status.ok()) status = co_await image_.GetBlocks().CheckVersion();
+  if (status.code() != StatusCode::kCorruptData && status.code() != StatusCode::kIoError) {
+    co_return status;
+  }
   damage_.Retire(status);
   co_return Status();
 }
 
 Task<> LocalReplica::CheckImageFile() {
   if (state_.is_damaged) co_return spiller_.ScheduleSpill();
-  const Status status = co_await image_.GetBlocks().CheckFile();
-  if (!status.ok() && !metadata_.IsDeleted()) damage_.MarkImageUnusable(status);
+  // Successive calls rotate through the layers.
+  const std::vector<std::shared_ptr<Image>>& images = image_.GetStack().GetImages();
+  std::vector<std::shared_ptr<Image>> checked_images(1, images.back());
+  if (images.size() > 1)
+    checked_images.push_back(images[++file_check_count_ % (images.size() - 1)]);
+  for (const std::shared_ptr<Image>& image : checked_images) {
+    const Status status = co_await image->CheckFile();
+    if (!status.ok() && !metadata_.IsDeleted()) damage_.MarkImageUnusable(status);
+  }
 }
 
 void LocalReplica::RefreshState() {
@@ -87,6 +100,12 @@ void LocalReplica::RefreshState() {
   state_.image_valid_at = durable.image_valid_at;
   state_.floor = durable.floor;
   state_.allocated_bytes = durable.image.allocated_bytes;
+  for (const auto& image : image_.GetStack().GetImages()) {
+    if (image->GetNumber() >= durable.layers.head_number) break;
+    state_.allocated_bytes += image->GetSummary().allocated_bytes;
+  }
+  state_.frozen_id = durable.layers.frozen_id;
+  state_.copied_seq = std::max(durable.checkpoint.seq, durable.layers.copied_seq);
   state_.copy.reset();
   if (durable.copy_target) state_.copy = {durable.copy_target->seq, durable.copy_offset};
   metadata_.UpdateCharge();
@@ -94,6 +113,7 @@ void LocalReplica::RefreshState() {
   RefreshPrefix();
   CLEAT_CHECK(state_.contiguous_seq >= durable.GetBaseSeq());
   reclaimer_.ScheduleFreeing();
+  merger_.ScheduleMerge();
 }
 
 void LocalReplica::RefreshPrefix() {
@@ -131,12 +151,16 @@ Task<Status> LocalReplica::LogDeletion() {
   CLEAT_CO_RETURN_IF_ERROR(co_await metadata_.AppendDeletion(entry));
   // Every metadata entry is before it, so the tail cannot pass it and leave one behind.
   context_.log.Release(*entry);
+  const Semaphore::Permit layer_lock = co_await layers_.AcquireLock();
   const ReplicaImage::Lock lock = co_await image_.AcquireLock();
   co_await image_.WaitForEarlierReads();
   records_.DropAll();
   image_.RebuildApplying();
   checkpoints_.ReleaseRequestTableFile();
-  co_return co_await image_.GetBlocks().RemoveFile();
+  for (const std::shared_ptr<Image>& image : image_.GetStack().GetImages()) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await image->RemoveFile());
+  }
+  co_return Status();
 }
 
 }  // namespace cleat

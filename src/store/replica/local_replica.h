@@ -1,9 +1,12 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <memory>
 #include <string>
 
 #include "store/checkpoint/checkpoint_writer.h"
+#include "store/layers/layer_merger.h"
 #include "store/migration/image_upgrader.h"
 #include "store/replica/metadata_writer.h"
 #include "store/replica/record_spiller.h"
@@ -18,7 +21,7 @@ class LocalReplica final : public StoredReplica, public ReplicaOwner {
  public:
   // `metadata_entry` is null for a new replica, which SetIdentity then makes durable.
   LocalReplica(ReplicaContext& context, ReplicaMetadata metadata,
-               std::shared_ptr<LogEntry> metadata_entry, std::string file_name);
+               std::shared_ptr<LogEntry> metadata_entry, std::string file_stem);
 
   const ReplicaState& GetState() const override { return state_; }
   const ReplicaHints& GetHints() const override { return metadata_.GetNext().hints; }
@@ -26,6 +29,7 @@ class LocalReplica final : public StoredReplica, public ReplicaOwner {
   RecordLog& GetRecordLog() override { return record_log_; }
   OverflowLog& GetOverflowLog() override { return overflow_log_; }
   ChunkReader& GetReader() override { return reader_; }
+  SnapshotReader& GetSnapshotReader() override { return snapshots_; }
   Checkpointer& GetCheckpointer() override { return checkpointer_; }
   BlockTransfer& GetBlockTransfer() override { return transfer_; }
   DamageTracker& GetDamageTracker() override { return damage_; }
@@ -36,12 +40,13 @@ class LocalReplica final : public StoredReplica, public ReplicaOwner {
   // As RecoverRecord. The record may also hold a request table.
   Task<> RecoverOverflowRecord(LoggedRecord record);
   // Call after the last RecoverRecord. Retires the replica if a needed record or file is missing.
-  void FinishRecovery(bool has_image_file);
-  // Fails with kUnsupportedVersion. Retires the replica if its image was rolled back.
-  Task<Status> CheckImageVersion();
+  // Removes the names of its images from `files`.
+  void FinishRecovery(absl::btree_set<std::string>& files);
+  // Fails with kUnsupportedVersion. Retires the replica if its image was rolled back, or a layer
+  // is lost.
+  Task<Status> RecoverImages();
 
   bool IsCreated() const { return metadata_.IsCreated(); }
-  const std::string& GetFileName() { return image_.GetBlocks().GetFileName(); }
   Task<Status> SetIdentity(ReplicaId replica_id, Epoch sealed_epoch);
   Task<Status> Delete() { return Detach(LogDeletion()); }
   // Sets DamageState::is_damaged if Image::CheckFile fails.
@@ -69,11 +74,15 @@ class LocalReplica final : public StoredReplica, public ReplicaOwner {
   OverflowLog overflow_log_{GetParts(), record_log_, spiller_};
   ChunkReader reader_{GetParts()};
   SlotReclaimer reclaimer_{GetParts()};
-  CheckpointWriter checkpoints_{GetParts(), reclaimer_};
+  LayerWriter layers_{GetParts(), reclaimer_};
+  LayerMerger merger_{GetParts(), layers_};
+  CheckpointWriter checkpoints_{GetParts(), reclaimer_, layers_};
   Checkpointer checkpointer_{GetParts(), checkpoints_, spiller_};
+  SnapshotReader snapshots_{GetParts(), checkpointer_};
   DamagedRunRestorer restorer_{GetParts(), state_};
-  BlockTransfer transfer_{GetParts(), checkpoints_, restorer_};
+  BlockTransfer transfer_{GetParts(), checkpoints_, layers_, restorer_};
   ImageUpgrader upgrader_{GetParts()};
+  size_t file_check_count_ = 0;
 };
 
 }  // namespace cleat

@@ -12,9 +12,12 @@ void CheckTransition(const ReplicaMetadata& durable, const ReplicaMetadata& next
   CLEAT_CHECK(next.checkpoint.seq >= durable.checkpoint.seq);
   CLEAT_CHECK(next.applying_seq >= durable.applying_seq);
   CLEAT_CHECK(next.image_valid_at >= durable.image_valid_at);
-  CLEAT_CHECK(next.image.page_generations.size() >= durable.image.page_generations.size());
-  CLEAT_CHECK(durable.image.table_id == 0 || next.image.table_id == durable.image.table_id);
-  CLEAT_CHECK(durable.image.has_version1_pages || !next.image.has_version1_pages);
+  CLEAT_CHECK(next.layers.frozen_id >= durable.layers.frozen_id);
+  if (next.layers.head_number == durable.layers.head_number) {
+    CLEAT_CHECK(next.image.page_generations.size() >= durable.image.page_generations.size());
+    CLEAT_CHECK(durable.image.table_id == 0 || next.image.table_id == durable.image.table_id);
+    CLEAT_CHECK(durable.image.has_version1_pages || !next.image.has_version1_pages);
+  }
   if (next.checkpoint.seq == durable.checkpoint.seq) return;
   CLEAT_CHECK(next.floor.seq == 0 || next.floor.seq > next.checkpoint.seq);
   CLEAT_CHECK(next.overflow_seq == 0 || next.overflow_seq > next.checkpoint.seq);

@@ -108,7 +108,10 @@ void RecordIndex::AdvancePrefix() {
   if (final_seq == final_seq_) return;
   for (next = FindLiveAfter(final_seq_); next != live_.end() && next->first <= final_seq; ++next) {
     SetUnstable(*next->second, false);
-    if (next->second->header.type == RecordType::kDiscard) last_discard_seq_ = next->first;
+    const RecordHeader& header = next->second->header;
+    if (header.type == RecordType::kDiscard || !header.GetDeletedSnapshots().IsEmpty()) {
+      last_discard_seq_ = next->first;
+    }
   }
   final_seq_ = final_seq;
 }

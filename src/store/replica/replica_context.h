@@ -16,11 +16,13 @@ struct ReplicaContext {
   CheckpointScheduler& scheduler;
   TaskGroup& tasks;  // Destroyed before the rest.
   std::string file_prefix;
+  bool merges_layers = true;  // See StoreOptions.
   RecordTotals totals;
   uint64_t overflow_file_count = 0;  // Created by this process.
   uint64_t metadata_charge = 0;      // Of the last metadata entry of each replica.
   uint64_t copy_growth_bytes = 0;    // The disk space that the copies in progress still need.
   Semaphore spill_files{kMaxConcurrentSpillFiles};
+  Semaphore merges{1};
 };
 
 // Whether a failed write of an image or an overflow file leaves the disk in service.

@@ -9,17 +9,41 @@
 #include "store/replica/record_index.h"
 #include "store/replica/replica_context.h"
 #include "store/replica/replica_owner.h"
+#include "store/store_files.h"
 
 namespace cleat {
 
-ReplicaImage::ReplicaImage(const ReplicaParts& parts, std::string file_name)
+ReplicaImage::ReplicaImage(const ReplicaParts& parts, std::string file_stem)
     : context_(parts.context),
       owner_(parts.owner),
       metadata_(parts.metadata),
       records_(parts.records),
       damage_(parts.damage),
-      blocks_(context_.images, metadata_.GetImageId(), std::move(file_name),
-              metadata_.GetDurable().image, metadata_.GetDurable().is_updating_image) {}
+      file_stem_(std::move(file_stem)) {
+  ReplicaMetadata& next = metadata_.GetNext();
+  for (Layer& layer : next.layers.frozen) {
+    PushImage(layer.number, {}, layer.is_updating);  // LayerWriter loads its summary.
+    SetLayerCut(layer, layer.cut);
+  }
+  PushImage(next.layers.head_number, next.image, next.is_updating_image);
+}
+
+void ReplicaImage::PushImage(LayerNumber number, ImageSummary summary, bool was_interrupted) {
+  stack_.PushHead(std::make_shared<Image>(context_.images, stack_, metadata_.GetImageId(), number,
+                                          GetImageFileName(file_stem_, number), std::move(summary),
+                                          was_interrupted));
+}
+
+void ReplicaImage::SetLayerCut(Layer& layer, SnapshotCut cut) {
+  layer.cut = cut;
+  // A merge moves later blocks into a deleted layer.
+  stack_.GetImage(layer.number).SetMaxSeq(layer.IsDeleted() ? kUnknownSeq : cut.first_seq);
+}
+
+ChunkView ReplicaImage::MakeLayerView(const Layer& layer, DiskFlow flow) {
+  static const ExtentMap kNoRecords;
+  return {stack_.GetImage(layer.number), layer.cut.first_seq, context_.log, kNoRecords, flow};
+}
 
 Seq ReplicaImage::GetSeq() const {
   return std::max(metadata_.GetDurable().checkpoint.seq, metadata_.GetNext().applying_seq);
@@ -45,7 +69,8 @@ void ReplicaImage::RebuildApplying() {
 
 ChunkView ReplicaImage::MakeView(const ExtentMap& overlay, DiskFlow flow) {
   const ReplicaMetadata& next = metadata_.GetNext();
-  return {blocks_, std::max(next.checkpoint.seq, next.image_valid_at), context_.log, overlay, flow};
+  return {GetBlocks(), std::max(next.checkpoint.seq, next.image_valid_at), context_.log, overlay,
+          flow};
 }
 
 Task<Status> ReplicaImage::CollectOverlay(ByteRange range, Seq seq, CheckpointOverlay& overlay) {
@@ -79,10 +104,10 @@ Task<Status> ReplicaImage::BeginUpdate(ImageUpdate& update, bool is_requested) {
   ReplicaMetadata& next = metadata_.GetNext();
   CLEAT_CHECK(is_locked_);
   next.is_updating_image = true;
-  blocks_.CountUpdate();
-  next.image = blocks_.GetSummary();
+  GetBlocks().CountUpdate();
+  next.image = GetBlocks().GetSummary();
   CLEAT_CO_RETURN_IF_ERROR(co_await metadata_.SaveNext(is_requested));
-  co_await reads_.WaitForEarlierOperations();
+  co_await WaitForEarlierReads();
   CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
   const Task<Status> begun = update.Begin();
   // Paced checkpoints may hold the table pages that a copy needs.
@@ -98,7 +123,7 @@ Status ReplicaImage::FinishUpdate(ImageUpdate& update, const Status& status,
   damage_.ReplaceDamage(status.ok() ? written : written.first(0), update.GetDamage().GetRanges());
   if (!update.HasReadError()) update_errors_ = {};
   if (status.ok()) {
-    next.image = blocks_.GetSummary();
+    next.image = GetBlocks().GetSummary();
     next.is_updating_image = false;
     return status;
   }
@@ -106,7 +131,7 @@ Status ReplicaImage::FinishUpdate(ImageUpdate& update, const Status& status,
   // No repair has helped, and the records would fill the log that all replicas share.
   const bool blocks_checkpoints = (applying_ || next.copy_target) && !damage_.IsRetired();
   if (update.HasReadError() && blocks_checkpoints) {
-    const bool may_be_bad_sector = blocks_.TrackBadSectors();
+    const bool may_be_bad_sector = GetBlocks().TrackBadSectors();
     if (update_errors_.AddError(context_.images.clock.Now()) && !may_be_bad_sector)
       damage_.Retire(status);
   }

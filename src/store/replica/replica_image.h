@@ -19,10 +19,15 @@ class ReplicaImage {
  public:
   using Lock = std::shared_ptr<void>;
 
-  ReplicaImage(const ReplicaParts& parts, std::string file_name);
+  ReplicaImage(const ReplicaParts& parts, std::string file_stem);
   ReplicaImage(const ReplicaImage&) = delete;
 
-  Image& GetBlocks() { return blocks_; }
+  // Returns the head.
+  Image& GetBlocks() const { return stack_.GetHead(); }
+  ImageStack& GetStack() { return stack_; }
+  void PushImage(LayerNumber number, ImageSummary summary, bool was_interrupted);
+  // `layer` is in the next metadata.
+  void SetLayerCut(Layer& layer, SnapshotCut cut);
   // The blocks, overlaid with GetApplying, reflect every record through this seq.
   Seq GetSeq() const;
 
@@ -36,16 +41,19 @@ class ReplicaImage {
   void RebuildApplying();
 
   // A read holds the token while it uses a view or an overlay.
-  OperationBarrier::Token BeginRead() { return reads_.BeginOperation(); }
-  Task<> WaitForEarlierReads() { return reads_.WaitForEarlierOperations(); }
+  OperationBarrier::Token BeginRead() { return stack_.GetReaders().BeginOperation(); }
+  Task<> WaitForEarlierReads() { return stack_.GetReaders().WaitForEarlierOperations(); }
   ChunkView MakeView(const ExtentMap& overlay, DiskFlow flow);
+  ChunkView MakeLayerView(const Layer& layer, DiskFlow flow);
   // Adds the records through `seq` that overlap `range`.
   Task<Status> CollectOverlay(ByteRange range, Seq seq, CheckpointOverlay& overlay);
 
   // An update holds it until its result is saved.
   Task<Lock> AcquireLock();
   bool IsLocked() const { return is_locked_; }
-  ImageUpdate MakeUpdate(WorkClass work_class) { return {blocks_, reads_, work_class}; }
+  ImageUpdate MakeUpdate(WorkClass work_class) {
+    return {GetBlocks(), stack_.GetReaders(), work_class};
+  }
   Task<Status> BeginUpdate(ImageUpdate& update, bool is_requested);
   // `status` is the result of the changes and of their Commit. The caller saves the metadata.
   Status FinishUpdate(ImageUpdate& update, const Status& status,
@@ -59,11 +67,11 @@ class ReplicaImage {
   ReplicaMetadataWriter& metadata_;
   RecordIndex& records_;
   DamageTracker& damage_;
-  Image blocks_;
+  const std::string file_stem_;
+  ImageStack stack_;
   std::shared_ptr<const CheckpointOverlay> applying_;
   ReadErrorStreak update_errors_;
   bool is_locked_ = false;
-  OperationBarrier reads_;
 };
 
 }  // namespace cleat

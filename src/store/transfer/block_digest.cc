@@ -25,15 +25,29 @@ Task<Result<RangeDigest>> DigestBlocks(const ChunkView& view, ByteRange range,
   CLEAT_CO_ASSIGN_OR_RETURN(const ChunkView::Scan scan,
                             co_await view.ScanRuns(range, std::nullopt, max_read_bytes));
   RangeDigest digest{.range = scan.range};
-  RangeSet damage;
-  TaskWindow reads;
+  std::vector<ByteRange> ranges;
   for (const BlockRun& run : scan.runs) {
-    if (!run.has_data) continue;
-    co_await view.AddRead(reads, run.range.length, DigestRun(view, run.range, digest, damage));
+    if (run.has_data) ranges.push_back(run.range);
+  }
+  CLEAT_CO_RETURN_IF_ERROR(co_await AddToDigest(view, ranges, digest));
+  co_return digest;
+}
+
+Task<Status> AddToDigest(const ChunkView& view, const std::vector<ByteRange>& ranges,
+                         RangeDigest& digest) {
+  RangeSet damage;
+  for (const ByteRange range : digest.corrupt_ranges) damage.Insert(range);
+  TaskWindow reads;
+  for (ByteRange rest : ranges) {
+    while (!rest.empty()) {
+      const ByteRange part = rest.Intersect({rest.offset, kMaxRunBytes});
+      co_await view.AddRead(reads, part.length, DigestRun(view, part, digest, damage));
+      rest = ByteRange::FromBounds(part.end(), rest.end());
+    }
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await reads.Drain());
   digest.corrupt_ranges = damage.GetRanges();
-  co_return digest;
+  co_return Status();
 }
 
 }  // namespace cleat

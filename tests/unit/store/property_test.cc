@@ -1,7 +1,6 @@
 // Random operations, faults and crashes against a reference model. STORE_TEST_FIRST_SEED and
 // STORE_TEST_SEED_COUNT select the seeds.
 
-#include <cstdlib>
 #include <deque>
 
 #include "base/test_hooks.h"
@@ -9,11 +8,6 @@
 
 namespace cleat {
 namespace {
-
-uint64_t GetEnvironmentInteger(const char* name, uint64_t default_value) {
-  const char* text = std::getenv(name);
-  return text != nullptr ? std::stoull(text) : default_value;
-}
 
 class PropertyRun {
  public:

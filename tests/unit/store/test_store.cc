@@ -2,11 +2,18 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <cstdlib>
 #include <cstring>
 
 #include "base/crc32c.h"
 
 namespace cleat {
+
+uint64_t GetEnvironmentInteger(const char* name, uint64_t default_value) {
+  const char* text = std::getenv(name);
+  return text != nullptr ? std::stoull(text) : default_value;
+}
 
 std::string MakeBytes(uint64_t seed, size_t length) {
   std::string bytes(AlignUp(length, sizeof(uint64_t)), '\0');
@@ -75,6 +82,11 @@ std::shared_ptr<StoredReplica> TestStore::StartReplica(ChunkId chunk) {
   std::shared_ptr<StoredReplica> replica = store_->FindReplica(chunk);
   EXPECT_OK(simulation_.RunUntilDone(replica->GetRecordLog().Start(1, {}, 0)));
   return replica;
+}
+
+size_t TestStore::CountImageFiles() const {
+  return std::ranges::count_if(machine_.GetDrive().ListFileNames(),
+                               [](const std::string& name) { return name.ends_with(".image"); });
 }
 
 std::string TestStore::GetImageFileName() const {

@@ -16,6 +16,7 @@ inline constexpr ChunkId kChunk{VolumeId{7}, 0};
 inline constexpr ChunkId kOtherChunk{VolumeId{7}, 1};
 inline constexpr ByteRange kWholeChunk{0, 10 * kGiB};
 
+uint64_t GetEnvironmentInteger(const char* name, uint64_t default_value);
 // The bytes depend on `seed` alone.
 std::string MakeBytes(uint64_t seed, size_t length);
 Record MakeWrite(Seq seq, uint64_t offset, std::string_view bytes, Epoch epoch = 1);
@@ -39,6 +40,7 @@ class TestStore {
 
   // Creates a replica that has started epoch 1.
   std::shared_ptr<StoredReplica> StartReplica(ChunkId chunk);
+  size_t CountImageFiles() const;
   // The chunk has one.
   std::string GetImageFileName() const;
 

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "store/image/block_table.h"
+#include "store/snapshot_cut.h"
+
+namespace cleat {
+
+// A frozen image. Its summary is in its own file, because state entries are logged too often.
+struct Layer {
+  // The layer then only holds blocks for those above it, until it is merged (Y6).
+  bool IsDeleted() const { return cut.IsEmpty(); }
+  bool operator==(const Layer&) const = default;
+
+  LayerNumber number = 0;
+  SnapshotCut cut;
+  // See ImageSummary. Zero if the layer has no contents, and so no file.
+  uint64_t update_count = 0;
+  uint32_t summary_crc = 0;
+  uint32_t summary_slot_index = 0;
+  bool is_updating = false;  // As ReplicaMetadata::is_updating_image.
+};
+
+// What a replica's metadata holds of its snapshots.
+struct LayerList {
+  // Each returns null if there is none.
+  const Layer* FindSnapshot(SnapshotId id) const;
+  const Layer* FindSnapshotAfter(SnapshotId id) const;
+  // It exists.
+  Layer& GetLayer(LayerNumber number);
+  bool operator==(const LayerList&) const = default;
+
+  std::vector<Layer> frozen;  // Oldest first.
+  LayerNumber head_number = 0;
+  LayerNumber last_number = 0;  // The highest that was ever used.
+  SnapshotId frozen_id = 0;     // See ReplicaState.
+  // A copy has made the image reflect every record through this seq, even above the checkpoint.
+  Seq copied_seq = 0;
+  SnapshotCut copy_cut;  // The lowest of the blocks in the current pass of the copy (Y3).
+};
+
+void AppendLayerList(const LayerList& layers, std::string& bytes);
+// Returns false if `bytes` is malformed.
+bool ConsumeLayerList(std::string_view& bytes, LayerList& layers);
+
+}  // namespace cleat

@@ -1,0 +1,192 @@
+#include "store/layers/layer_merger.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/test_hooks.h"
+#include "base/tuning.h"
+#include "store/damage_tracker.h"
+#include "store/replica/metadata_writer.h"
+#include "store/replica/replica_image.h"
+
+namespace cleat {
+namespace {
+
+constexpr uint64_t kMergeStepBytes = 16 * kMiB;
+constexpr uint64_t kMaxSpansPerMergeStep = 256;
+// Each round merges what was checkpointed during the previous one. A chunk that is written too fast
+// for that to end would otherwise write every block twice.
+constexpr uint32_t kMaxHeadRounds = 3;
+constexpr Duration kHeadRoundPause = 60s;
+
+bool HasDeletedLayer(const LayerList& layers) {
+  return std::ranges::any_of(layers.frozen, &Layer::IsDeleted);
+}
+
+// A damaged block keeps its intact bytes and its expected checksum.
+Task<Status> MoveBlocks(Image& source, ImageUpdate& update, ByteRange range, Seq seq) {
+  CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes blocks, co_await source.Read(range));
+  if (blocks.has_read_error) co_return update.FailOnReadError(range);
+  if (blocks.corrupt_ranges.empty()) {
+    co_return co_await update.WriteBlocks(range.offset, std::move(blocks), seq,
+                                          UpdateMode::kInPlace);
+  }
+  if (range.length == kBlockBytes) {
+    const Result<BlockFragments> fragments = co_await source.ReadFragments(range.offset);
+    if (!fragments.ok()) co_return update.FailOnReadError(range);
+    co_return co_await update.WriteFragments(*fragments, seq);
+  }
+  for (uint64_t offset = range.offset; offset < range.end(); offset += kBlockBytes) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await MoveBlocks(source, update, {offset, kBlockBytes}, seq));
+  }
+  co_return Status();
+}
+
+Task<Status> MoveRuns(Image& source, const std::vector<BlockRun>& runs, ImageUpdate& update) {
+  TaskWindow moves;
+  for (const BlockRun& run : runs) {
+    for (ByteRange rest = run.range; !rest.empty() && !moves.HasFailed();) {
+      const uint64_t max_bytes =
+          run.has_data ? update.GetScheduler().LimitOperationBytes(kMaxRunBytes) : rest.length;
+      const ByteRange part = rest.Intersect({rest.offset, max_bytes});
+      co_await update.Schedule(moves, run.has_data ? part.length : 0, [&] {
+        return run.has_data ? MoveBlocks(source, update, part, run.seq)
+                            : update.DiscardBlocks(part, run.seq);
+      });
+      rest = ByteRange::FromBounds(part.end(), rest.end());
+    }
+  }
+  co_return co_await moves.Drain();
+}
+
+}  // namespace
+
+LayerMerger::LayerMerger(const ReplicaParts& parts, LayerWriter& writer)
+    : context_(parts.context),
+      owner_(parts.owner),
+      metadata_(parts.metadata),
+      damage_(parts.damage),
+      image_(parts.image),
+      writer_(writer),
+      layers_(metadata_.GetNext().layers) {}
+
+void LayerMerger::ScheduleMerge() {
+  if (!HasDeletedLayer(metadata_.GetDurable().layers) || !context_.merges_layers ||
+      std::exchange(is_merging_, true))
+    return;
+  std::ignore = owner_.Detach(RunMerges());
+}
+
+Task<Status> LayerMerger::RunMerges() {
+  while (true) {
+    co_await context_.images.scheduler.WaitForSlice(WorkClass::kRepair);
+    if (!metadata_.CheckUsable().ok() || damage_.GetState().is_damaged ||
+        !HasDeletedLayer(layers_)) {
+      break;
+    }
+    // One replica at a time, so that a round ends before the replica's next checkpoint.
+    Semaphore::Permit turn = co_await context_.merges.Acquire();
+    Status status;
+    while (status.ok() && HasDeletedLayer(layers_)) status = co_await RunNextStep();
+    turn.reset();
+    if (!status.ok()) co_await Sleep(context_.images.clock, kDiskRetryDelay);
+  }
+  is_merging_ = false;
+  co_return Status();
+}
+
+Task<Status> LayerMerger::RunNextStep() {
+  const Semaphore::Permit lock = co_await writer_.AcquireLock();
+  CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
+  const auto deleted = std::ranges::find_if(layers_.frozen, &Layer::IsDeleted);
+  if (deleted == layers_.frozen.end()) co_return Status();
+  Image& lower = image_.GetStack().GetImage(deleted->number);
+  if (!lower.HasContents()) {
+    co_return co_await SaveAndRemoveFile(writer_.RemoveLayer(deleted->number));
+  }
+  if (std::next(deleted) == layers_.frozen.end()) co_return co_await MergeHead();
+  Image& upper = image_.GetStack().GetImage(std::next(deleted)->number);
+  const size_t span_count = upper.GetSummary().page_generations.size();
+  const Status status = co_await MoveNextSpans(lower, upper);
+  if (status.ok()) {
+    max_span_count_ = std::min(16 * max_span_count_, kMaxSpansPerMergeStep);
+    failed_span_count_ = 0;
+    co_return status;
+  }
+  // On a full disk, another span may need no space, and free what this one lacks.
+  max_span_count_ = 1;
+  if (++failed_span_count_ < std::min<uint64_t>(span_count, kItemsPerSlice)) co_return Status();
+  failed_span_count_ = 0;
+  co_return status;
+}
+
+Task<Status> LayerMerger::MergeHead() {
+  // AcquireLock would suspend the pacing of the checkpoint in progress.
+  if (image_.IsLocked()) co_return Status(StatusCode::kUnavailable, "the image is being updated");
+  const ReplicaImage::Lock lock = co_await image_.AcquireLock();
+  if (!layers_.frozen.back().IsDeleted()) co_return Status();
+  if (!image_.GetBlocks().HasContents()) {
+    head_round_count_ = 0;
+    co_return co_await SaveAndRemoveFile(writer_.UnfreezeLastLayer());
+  }
+  const Instant now = context_.images.clock.Now();
+  if (std::exchange(head_round_id_, layers_.frozen_id) != layers_.frozen_id ||
+      now >= next_head_round_time_ || context_.scheduler.LacksSpace()) {
+    head_round_count_ = 0;
+  }
+  if (head_round_count_ == kMaxHeadRounds) {
+    co_return Status(StatusCode::kUnavailable, "the head is written faster than it is merged");
+  }
+  CLEAT_CO_RETURN_IF_ERROR(co_await writer_.FreezeHead({}));
+  ++head_round_count_;
+  next_head_round_time_ = now + kHeadRoundPause;
+  co_return co_await metadata_.SaveNext(/*is_requested=*/false);
+}
+
+Task<Result<LayerMerger::Step>> LayerMerger::PlanStep(Image& upper) {
+  if (upper.FindOwnSpan(next_offset_).empty()) next_offset_ = 0;
+  Step step;
+  for (uint64_t span_count = 0; span_count < max_span_count_ && step.data_bytes < kMergeStepBytes;
+       ++span_count) {
+    const ByteRange span = upper.FindOwnSpan(next_offset_);
+    if (span.empty()) break;
+    next_offset_ = span.end();
+    co_await context_.images.scheduler.WaitForSlice(WorkClass::kRepair);
+    CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<BlockRun> runs,
+                              co_await upper.ListChangedRuns(span, {upper.GetNumber(), 0}));
+    for (const BlockRun& run : runs) step.data_bytes += run.has_data ? run.range.length : 0;
+    std::ranges::copy(runs, std::back_inserter(step.runs));
+    step.spans.Insert(span);
+    step.range = EncloseRanges(step.range, span);
+  }
+  co_return step;
+}
+
+Task<Status> LayerMerger::MoveNextSpans(Image& lower, Image& upper) {
+  CLEAT_CO_ASSIGN_OR_RETURN(const Step step, co_await PlanStep(upper));
+  const auto write = [&](ImageUpdate& update) { return MoveRuns(upper, step.runs, update); };
+  CLEAT_CO_RETURN_IF_ERROR(
+      co_await writer_.UpdateLayer(lower, step.spans, /*replaces_blocks=*/false, write));
+  co_await upper.UnmapSpans(step.range, step.data_bytes);
+  if (!upper.HasContents()) {
+    CLEAT_COVER("store_merged_layer");
+    next_offset_ = 0;
+    image_.SetLayerCut(layers_.GetLayer(lower.GetNumber()),
+                       layers_.GetLayer(upper.GetNumber()).cut);
+    co_return co_await SaveAndRemoveFile(writer_.RemoveLayer(upper.GetNumber()));
+  }
+  // After a failure the stored summary still maps the spans, so their blocks must stay.
+  const Status status = co_await writer_.StoreSummary(upper);
+  CLEAT_CO_RETURN_IF_ERROR(co_await metadata_.SaveNext(/*is_requested=*/false));
+  CLEAT_CO_RETURN_IF_ERROR(status);
+  co_return co_await upper.FreeSpans(step.range);
+}
+
+Task<Status> LayerMerger::SaveAndRemoveFile(std::shared_ptr<Image> image) {
+  const Status status = co_await metadata_.SaveNext(/*is_requested=*/false);
+  co_await image_.WaitForEarlierReads();
+  CLEAT_CO_RETURN_IF_ERROR(status);
+  co_return co_await image->RemoveFile();
+}
+
+}  // namespace cleat

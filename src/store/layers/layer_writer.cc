@@ -1,0 +1,192 @@
+#include "store/layers/layer_writer.h"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "base/test_hooks.h"
+#include "store/damage_tracker.h"
+#include "store/replica/metadata_writer.h"
+#include "store/replica/replica_image.h"
+
+namespace cleat {
+
+LayerWriter::LayerWriter(const ReplicaParts& parts, SlotReclaimer& reclaimer)
+    : context_(parts.context),
+      metadata_(parts.metadata),
+      damage_(parts.damage),
+      image_(parts.image),
+      reclaimer_(reclaimer),
+      layers_(metadata_.GetNext().layers) {}
+
+Task<Status> LayerWriter::RecoverLayers() {
+  for (const Layer& layer : layers_.frozen) {
+    if (layer.update_count == 0) continue;
+    Image& image = image_.GetStack().GetImage(layer.number);
+    CLEAT_CO_RETURN_IF_ERROR(co_await image.LoadSummary(layer.summary_slot_index, layer.summary_crc,
+                                                        layer.update_count));
+  }
+  co_return Status();
+}
+
+bool LayerWriter::MarkDeletedLayers(const SnapshotTable& snapshots) {
+  bool has_changed = false;
+  for (Layer& layer : layers_.frozen) {
+    if (layer.IsDeleted() || layer.cut.last_id > snapshots.GetLatestId() ||
+        snapshots.HasLiveSnapshot(layer.cut.first_id, layer.cut.last_id)) {
+      continue;
+    }
+    image_.SetLayerCut(layer, {});
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+Task<Status> LayerWriter::ApplyCut(SnapshotCut cut) {
+  CLEAT_CHECK(image_.IsLocked() && cut.last_id > layers_.frozen_id);
+  cut.first_id = std::max(cut.first_id, layers_.frozen_id + 1);
+  if (metadata_.GetNext().image_valid_at > cut.last_seq) {
+    // A source sends later blocks only if these snapshots are deleted.
+    CLEAT_COVER("store_dropped_cut");
+  } else if (image_.GetBlocks().HasContents() || layers_.frozen.empty()) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await FreezeHead(cut));
+  } else {
+    Layer& last = layers_.frozen.back();
+    if (!last.IsDeleted()) {
+      cut.first_id = last.cut.first_id;
+      cut.first_seq = last.cut.first_seq;
+    }
+    image_.SetLayerCut(last, cut);
+  }
+  layers_.frozen_id = cut.last_id;
+  co_return Status();
+}
+
+Task<Status> LayerWriter::FreezeHead(SnapshotCut cut) {
+  ReplicaMetadata& next = metadata_.GetNext();
+  CLEAT_CHECK(image_.IsLocked());
+  CLEAT_CO_RETURN_IF_ERROR(co_await reclaimer_.FreeAllBlocks());
+  Image& head = image_.GetBlocks();
+  Layer layer{.number = head.GetNumber(), .is_updating = next.is_updating_image};
+  if (head.HasContents()) {
+    const Result<uint32_t> crc = co_await head.StoreSummary(layer.summary_slot_index);
+    CLEAT_CO_RETURN_IF_ERROR(HandleWriteResult(crc.status()));
+    layer.summary_crc = *crc;
+    layer.update_count = head.GetSummary().update_count;
+    // An image that release 0.1.0 wrote has counted no update.
+    layer.update_count = std::max<uint64_t>(layer.update_count, 1);
+  }
+  CLEAT_COVER("store_froze_layer");
+  image_.SetLayerCut(layers_.frozen.emplace_back(layer), cut);
+  layers_.head_number = ++layers_.last_number;
+  next.image = {};
+  next.is_updating_image = false;
+  image_.PushImage(layers_.head_number, {}, /*was_interrupted=*/false);
+  co_return Status();
+}
+
+std::shared_ptr<Image> LayerWriter::UnfreezeLastLayer() {
+  ReplicaMetadata& next = metadata_.GetNext();
+  const Layer layer = layers_.frozen.back();
+  CLEAT_CHECK(image_.IsLocked() && layer.IsDeleted() && !image_.GetBlocks().HasContents());
+  CLEAT_COVER("store_unfroze_layer");
+  layers_.frozen.pop_back();
+  std::shared_ptr<Image> head =
+      image_.GetStack().RemoveImage(std::exchange(layers_.head_number, layer.number));
+  next.image = image_.GetBlocks().GetSummary();
+  next.is_updating_image = layer.is_updating;
+  return head;
+}
+
+std::shared_ptr<Image> LayerWriter::RemoveLayer(LayerNumber number) {
+  CLEAT_CHECK(!image_.GetStack().GetImage(number).HasContents());
+  std::erase_if(layers_.frozen, [number](const Layer& layer) { return layer.number == number; });
+  return image_.GetStack().RemoveImage(number);
+}
+
+Status LayerWriter::HandleWriteResult(const Status& status) {
+  if (!status.ok() && !IsRetryableWriteError(status) && !metadata_.IsDeleted()) {
+    context_.log.Fail(status);
+  }
+  CLEAT_RETURN_IF_ERROR(metadata_.CheckUsable());
+  return status;
+}
+
+Task<Status> LayerWriter::StoreSummary(Image& image) {
+  const uint32_t slot_index = 1 - layers_.GetLayer(image.GetNumber()).summary_slot_index;
+  const Result<uint32_t> crc = co_await image.StoreSummary(slot_index);
+  CLEAT_CO_RETURN_IF_ERROR(HandleWriteResult(crc.status()));
+  Layer& layer = layers_.GetLayer(image.GetNumber());
+  layer.summary_slot_index = slot_index;
+  layer.summary_crc = *crc;
+  co_return Status();
+}
+
+Task<Status> LayerWriter::UpdateLayer(Image& image, const RangeSet& written, bool replaces_blocks,
+                                      absl::FunctionRef<Task<Status>(ImageUpdate&)> write) {
+  ImageUpdate update(image, image_.GetStack().GetReaders(), WorkClass::kRepair);
+  for (const ByteRange range : written.GetRanges()) {
+    update.MarkWritten(range);
+    if (replaces_blocks) update.MarkReplaced(range);
+  }
+  image.CountUpdate();
+  layers_.GetLayer(image.GetNumber()).update_count = image.GetSummary().update_count;
+  layers_.GetLayer(image.GetNumber()).is_updating = true;
+  CLEAT_CO_RETURN_IF_ERROR(co_await metadata_.SaveNext(/*is_requested=*/false));
+  co_await image_.WaitForEarlierReads();
+  Status status = co_await update.Begin();
+  if (status.ok()) status = co_await write(update);
+  if (status.ok()) status = co_await update.Commit();
+  damage_.AddDamage(update.GetDamage().GetRanges());
+  if (!status.ok()) update.Abort();
+  CLEAT_CO_RETURN_IF_ERROR(HandleWriteResult(status));
+  CLEAT_CO_RETURN_IF_ERROR(co_await StoreSummary(image));
+  layers_.GetLayer(image.GetNumber()).is_updating = false;
+  co_return Status();
+}
+
+Task<Status> LayerWriter::RepairSnapshot(SnapshotId id, ImageBlocks blocks) {
+  const Semaphore::Permit lock = co_await AcquireLock();
+  CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<ImportedRun> runs,
+                            co_await DecodeBlocks(context_.images.scheduler, blocks));
+  CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
+  const Layer* layer = layers_.FindSnapshot(id);
+  if (layer == nullptr || !blocks.cut.Contains(id)) {
+    co_return Status(StatusCode::kNotFound, "a replica of chunk {} has no snapshot {}",
+                     metadata_.GetChunk(), id);
+  }
+  Image& image = image_.GetStack().GetImage(layer->number);
+  const ChunkView view = image_.MakeLayerView(*layer, {WorkClass::kRepair});
+  std::map<LayerNumber, std::vector<ImportedRun>> repairs;
+  for (const ImportedRun& run : runs) {
+    if (run.is_damaged) continue;
+    for (uint64_t offset = run.range.offset; offset < run.range.end(); offset += kBlockBytes) {
+      const ByteRange block{offset, kBlockBytes};
+      if (!damage_.GetRanges().Contains(block)) continue;
+      CLEAT_CO_ASSIGN_OR_RETURN(const VerifiedBytes local, co_await view.Read(block));
+      if (local.corrupt_ranges.empty()) continue;
+      const Image* owner = co_await image.FindBlockOwner(offset);
+      repairs[owner->GetNumber()].push_back(
+          {{block, run.seq, run.has_data},
+           run.has_data ? run.data.Slice(offset - run.range.offset, kBlockBytes) : Buffer()});
+    }
+  }
+  for (const auto& [number, damaged_blocks] : repairs) {
+    CLEAT_CO_RETURN_IF_ERROR(
+        co_await RepairLayer(image_.GetStack().GetImage(number), damaged_blocks));
+  }
+  co_return Status();
+}
+
+Task<Status> LayerWriter::RepairLayer(Image& image, const std::vector<ImportedRun>& blocks) {
+  CLEAT_COVER("store_repaired_layer");
+  RangeSet written;
+  for (const ImportedRun& block : blocks) written.Insert(block.range);
+  const auto write = [&](ImageUpdate& update) {
+    return ImportBlocks(blocks, update, UpdateMode::kInPlace);
+  };
+  CLEAT_CO_RETURN_IF_ERROR(co_await UpdateLayer(image, written, /*replaces_blocks=*/true, write));
+  co_return co_await metadata_.SaveNext(/*is_requested=*/false);
+}
+
+}  // namespace cleat

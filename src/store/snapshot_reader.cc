@@ -1,0 +1,155 @@
+#include "store/snapshot_reader.h"
+
+#include <algorithm>
+
+#include "base/blocks.h"
+#include "base/test_hooks.h"
+#include "store/checkpointer.h"
+#include "store/damage_tracker.h"
+#include "store/replica/metadata_writer.h"
+#include "store/replica/replica_image.h"
+#include "store/transfer/block_digest.h"
+
+namespace cleat {
+namespace {
+
+// At most 8,192 runs.
+constexpr uint64_t kMaxListedDataBytes = 32 * kMiB;
+
+void AppendChange(std::vector<SnapshotChanges::Run>& runs, const BlockRun& run) {
+  if (!runs.empty() && runs.back().range.end() == run.range.offset &&
+      runs.back().has_data == run.has_data) {
+    runs.back().range.length += run.range.length;
+  } else {
+    runs.push_back({run.range, run.has_data});
+  }
+}
+
+}  // namespace
+
+SnapshotReader::SnapshotReader(const ReplicaParts& parts, Checkpointer& checkpointer)
+    : owner_(parts.owner),
+      metadata_(parts.metadata),
+      records_(parts.records),
+      damage_(parts.damage),
+      image_(parts.image),
+      checkpointer_(checkpointer) {}
+
+std::vector<SnapshotId> SnapshotReader::ListSnapshots() const {
+  const ReplicaMetadata& next = metadata_.GetNext();
+  const auto live_ids = next.checkpoint.request_table.GetSnapshots().ListLiveIds();
+  std::vector<SnapshotId> ids;
+  for (const Layer& layer : next.layers.frozen) {
+    const auto live =
+        std::ranges::lower_bound(live_ids, layer.cut.first_id, {}, &SnapshotIdRange::last);
+    if (live == live_ids.end() || live->first > layer.cut.last_id) continue;
+    ids.push_back(std::max(live->first, layer.cut.first_id));
+  }
+  return ids;
+}
+
+Task<Status> SnapshotReader::WaitForCut(SnapshotId id) {
+  const LayerList& layers = metadata_.GetNext().layers;
+  CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
+  if (id <= layers.frozen_id) co_return Status();
+  std::optional<Seq> cut_seq;
+  records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
+    if (!cut_seq && record->header.snapshot_id >= id) cut_seq = record->header.seq;
+  });
+  if (cut_seq && *cut_seq <= records_.GetFinalSeq()) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await checkpointer_.CheckpointThrough(*cut_seq));
+  }
+  if (id <= layers.frozen_id) co_return metadata_.CheckUsable();
+  co_return Status(StatusCode::kUnavailable, "chunk {} has not checkpointed snapshot {} yet",
+                   metadata_.GetChunk(), id);
+}
+
+Result<Layer> SnapshotReader::FindLayer(SnapshotId id) const {
+  CLEAT_RETURN_IF_ERROR(metadata_.CheckUsable());
+  if (const Layer* layer = metadata_.GetNext().layers.FindSnapshot(id)) return *layer;
+  return Status(StatusCode::kNotFound, "chunk {} has no snapshot {}", metadata_.GetChunk(), id);
+}
+
+Task<Result<Buffer>> SnapshotReader::Read(SnapshotId id, ByteRange range, WorkClass work_class) {
+  return owner_.Detach(ReadLayer(id, range, work_class));
+}
+
+Task<Result<Buffer>> SnapshotReader::ReadLayer(SnapshotId id, ByteRange range,
+                                               WorkClass work_class) {
+  CLEAT_CO_RETURN_IF_ERROR(ValidateChunkRange(range));
+  CLEAT_CO_RETURN_IF_ERROR(co_await WaitForCut(id));
+  CLEAT_CO_ASSIGN_OR_RETURN(const Layer layer, FindLayer(id));
+  if (range.empty()) co_return Buffer();
+  const OperationBarrier::Token token = image_.BeginRead();
+  const ChunkView view = image_.MakeLayerView(layer, {work_class, metadata_.GetChunk().volume});
+  CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes read, co_await view.Read(range));
+  CLEAT_CO_RETURN_IF_ERROR(damage_.CheckRead(read.corrupt_ranges));
+  co_return std::move(read.bytes);
+}
+
+ByteRange SnapshotReader::ClipToDataBytes(ByteRange range, uint64_t max_data_bytes) const {
+  const uint64_t span_count = std::max<uint64_t>(max_data_bytes / GetTableSpan(0).length, 1);
+  return image_.GetBlocks().ClipToMappedSpans(range, span_count);
+}
+
+Task<Result<SnapshotChanges>> SnapshotReader::ListChanges(SnapshotId id, SnapshotId base_id,
+                                                          ByteRange range) {
+  return owner_.Detach(ScanLayers(id, base_id, range, kMaxListedDataBytes));
+}
+
+Task<Result<SnapshotChanges>> SnapshotReader::ScanLayers(SnapshotId id, SnapshotId base_id,
+                                                         ByteRange range, uint64_t max_data_bytes) {
+  CLEAT_CO_RETURN_IF_ERROR(ValidateChunkRange(range));
+  if (base_id >= id) {
+    co_return Status(StatusCode::kInvalidArgument, "base snapshot {} is not older than snapshot {}",
+                     base_id, id);
+  }
+  CLEAT_CO_RETURN_IF_ERROR(co_await WaitForCut(id));
+  CLEAT_CO_ASSIGN_OR_RETURN(const Layer layer, FindLayer(id));
+  ChangeFilter filter;
+  if (base_id != 0) {
+    CLEAT_CO_ASSIGN_OR_RETURN(const Layer base, FindLayer(base_id));
+    if (base.number == layer.number) co_return SnapshotChanges{WidenToBlocks(range)};
+    filter = {image_.GetStack().GetNextNumber(base.number), base.cut.last_seq};
+  }
+  const OperationBarrier::Token token = image_.BeginRead();
+  Image& image = image_.GetStack().GetImage(layer.number);
+  SnapshotChanges changes{ClipToDataBytes(WidenToBlocks(range), max_data_bytes)};
+  const TablePages pinned_pages = co_await image.ReloadTablePages(changes.range);
+  for (uint64_t offset = changes.range.offset; offset < changes.range.end();
+       offset = GetTableSpan(offset).end()) {
+    if (!image.IsSpanMapped(offset)) continue;
+    CLEAT_CO_ASSIGN_OR_RETURN(
+        const std::vector<BlockRun> runs,
+        co_await image.ListChangedRuns(changes.range.Intersect(GetTableSpan(offset)), filter));
+    for (const BlockRun& run : runs) AppendChange(changes.runs, run);
+  }
+  co_return changes;
+}
+
+Task<Result<RangeDigest>> SnapshotReader::ComputeDigest(SnapshotId id, SnapshotId base_id,
+                                                        ByteRange range, uint64_t max_read_bytes) {
+  return owner_.Detach(DigestChanges(id, base_id, range, max_read_bytes));
+}
+
+Task<Result<RangeDigest>> SnapshotReader::DigestChanges(SnapshotId id, SnapshotId base_id,
+                                                        ByteRange range, uint64_t max_read_bytes) {
+  CLEAT_CO_ASSIGN_OR_RETURN(const SnapshotChanges changes,
+                            co_await ScanLayers(id, base_id, range, max_read_bytes));
+  std::vector<ByteRange> ranges(changes.runs.size());
+  std::ranges::transform(changes.runs, ranges.begin(), &SnapshotChanges::Run::range);
+  RangeDigest digest{.range = changes.range};
+  for (const SnapshotId snapshot_id : {base_id, id}) {
+    if (snapshot_id == 0) continue;
+    CLEAT_CO_ASSIGN_OR_RETURN(const Layer layer, FindLayer(snapshot_id));
+    const OperationBarrier::Token token = image_.BeginRead();
+    const ChunkView view = image_.MakeLayerView(layer, {WorkClass::kRepair});
+    digest.digest = -digest.digest;
+    CLEAT_CO_RETURN_IF_ERROR(co_await AddToDigest(view, ranges, digest));
+  }
+  damage_.AddDamage(digest.corrupt_ranges);
+  digest.has_recent_read_error = digest.has_read_error && !damage_.AddScanError();
+  co_return digest;
+}
+
+}  // namespace cleat
