@@ -40,5 +40,7 @@ A metadata dump was encoded in one step, and the journal then waited until it wa
 emits 8 KiB at a time, and changes behind it are appended to its output. That is an ordinary sequence of journal entries, so the format is unchanged. The old journal takes appends until the last entry,
 whose commit costs three writes in series.
 
-`AppendsAreSyncedDuringDump` and `MetadataDumperTest` check it. Commit latency beside a dump of 730,000 files has not been measured again. A listing still copies a whole directory in one step (K430),
-and a reader loads each new dump without serving calls.
+`AppendsAreSyncedDuringDump` and `MetadataDumperTest` check it. Commit latency beside a dump of 730,000 files has not been measured again. A reader still loads each new dump without serving calls.
+
+A listing also copied a whole directory in one step (K430). It now advances by name, 512 entries at a time, and is freed in such slices. It keeps the entries that it has passed, so `seekdir` stays exact.
+It ends at the greatest name of its start, or a caller that renames each entry would meet them all again. Commit latency beside it was not measured.

@@ -48,6 +48,9 @@ The kernel must list a reader as `rw`, so a remount cannot be the signal; `cleat
 | Passthrough, which all opens of an inode must share | Writes to the backing file are served too. Later opens name it, but override it with `FOPEN_DIRECT_IO`. So do write-only opens, because an append to that file would start at 2 PiB. Extending that to `O_RDWR` with `O_APPEND` gave `sendfile` a false end of file, so those appends fail |
 | `ENOSYS` for `FUSE_FLUSH`, after which it sends none | A reader now answers each, or `close` would sync nothing after a promotion |
 
+Those appends are K432. Serving them at the real end was rejected after reading Linux's `fuse_passthrough_end_write`: the kernel would set both the descriptor's position and the file's size to over 2 PiB,
+so `ftell` would be silently wrong. A fix needs one backing file for each inode, whose size follows the file's after a promotion. That was not built.
+
 Twenty promotions in a row, beside killed and paused writers in turn, took 0.30 to 0.35 s each and kept every append (one file, a default cluster on tmpfs, a busy machine). The lease takes 0.25 s of that.
 
 A review found that F3 blocked its own remedy: a reader that refused calls beside a dead writer also refused the open of its root, and so `cleat promote`. The root is now exempt.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "fuse/request_context.h"
 
 namespace cleat::cleatfs {
@@ -21,9 +23,22 @@ class DirectoryHandler {
     uint32_t mode = 0;
   };
 
+  // The entries that a handle has reached, in the order of their names. Each keeps its index.
+  struct Listing {
+    std::deque<ListedEntry> entries;
+    std::string last_name;
+    std::string max_name;  // As of the first read, so that a caller which adds names terminates.
+  };
+
+  void StartListing(InodeNumber number, FileHandle handle);
+  // Adds one slice of entries.
+  void ExtendListing(InodeNumber number, Listing& listing) const;
+  Task<> FreeListing(FileHandle handle);
+
   RequestContext& context_;
-  std::unordered_map<FileHandle, std::vector<ListedEntry>> listings_;
+  std::unordered_map<FileHandle, Listing> listings_;
   FileHandle next_handle_ = 1;
+  TaskGroup deallocations_;
 };
 
 }  // namespace cleat::cleatfs

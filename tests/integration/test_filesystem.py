@@ -349,3 +349,18 @@ def test_bad_mount_point_fences_no_writer(shared_cluster: Cluster, volume: str, 
     reader.kill()
     assert "fusermount3 -uz" in shared_cluster.get_error("mount", volume, reader.path)
     write_durably(writer.path / "file", b"data")
+
+
+def test_large_listing_advances_in_slices_beside_changes(writer, reader):
+    names = [f"{index:04}" for index in range(1500)]
+    for name in names:
+        os.mknod(writer.path / name)
+    assert sorted(os.listdir(reader.path)) == names
+    with os.scandir(writer.path) as entries:
+        listed_names = [next(entries).name]
+        os.unlink(writer.path / names.pop(1400))  # A copy of the whole directory would list it.
+        for entry in entries:
+            listed_names.append(entry.name)
+            if entry.name.endswith("0"):
+                os.rename(entry.path, writer.path / f"renamed-{entry.name}")
+    assert listed_names == names
