@@ -8,6 +8,7 @@ import contextlib
 import dataclasses
 import os
 import re
+import shutil
 import subprocess
 from pathlib import Path
 from typing import Callable, Iterator
@@ -230,6 +231,29 @@ def test_rocksdb_keeps_writes(shared_cluster: Cluster, volume: str, writer: Moun
     with mount_volume(shared_cluster.config, volume) as mount:
         run_program("ldb", f"--db={mount.path}/rocksdb", "compact")
         applications.check_rocksdb_keys(mount.path / "rocksdb")
+
+
+def test_rocksdb_read_only_instance_outlives_compaction(writer: Mount, reader: Mount) -> None:
+    database = writer.path / "rocksdb"
+    applications.write_rocksdb_keys(database)
+    tables = list(database.glob("*.sst"))
+    # A full pipe holds the scan of `ldb`, which opens the database read-only.
+    with subprocess.Popen(["ldb", f"--db={reader.path}/rocksdb", "scan"], stdout=subprocess.PIPE,
+                          bufsize=0, pipesize=4096) as scan:
+        assert scan.stdout is not None
+        output = scan.stdout.read(1)
+        run_program("ldb", f"--db={database}", "compact")
+        assert tables and not any(table.exists() for table in tables)
+        # The writer frees the files that no reader has open in the order of their deletion.
+        marker_bytes = 64 << 20
+        with (writer.path / "marker").open("wb") as marker:
+            os.posix_fallocate(marker.fileno(), 0, marker_bytes)
+        os.unlink(marker.name)
+        wait_until(lambda: shutil.disk_usage(writer.path).used < marker_bytes, "the marker's space")
+        assert scan.poll() is None
+        output += scan.stdout.read()
+    assert scan.returncode == 0
+    assert output.decode().splitlines() == applications.list_rocksdb_rows()
 
 
 def test_cp_and_tar_copy_a_tree(writer: Mount, reader: Mount, directory: Path) -> None:

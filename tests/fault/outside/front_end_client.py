@@ -29,6 +29,7 @@ from typing import Callable, TextIO
 
 import nbd
 
+from harness.command import run_cleat
 from harness.file_daemon import serve_files
 from harness.mount import mount_volume
 from harness.nbd_server import serve_nbd
@@ -38,6 +39,7 @@ from outside.load import CHUNK_BYTES, get_time_us
 PAGE_BYTES = 8192
 BLOCK_STATUS_UNIT_BYTES = 2 << 20
 HOT_PAGE_COUNT = 8
+SCAN_PAGE_COUNT = 5
 KERNEL_PAGE_BYTES = 4096
 MAX_NBD_REQUEST_BYTES = 32 << 20
 NEW_PAGE_INTERVAL_US = 100_000
@@ -136,16 +138,22 @@ class NbdFrontEnd:
 
 
 class MountFrontEnd:
-    """The pages are in one file, so the first write of each is an append."""
+    """The pages are in one file, so the first write of each is an append. Every second writer is a
+    reader that is promoted with the file open."""
 
     STATUS_BY_ERRNO = {errno.EIO: STATUS_FENCED, errno.ENOSPC: STATUS_NO_SPACE}
 
     def __init__(self, arguments: argparse.Namespace, stack: contextlib.ExitStack) -> None:
-        flags = [] if arguments.writer else ["--read-only"]
+        is_promoted = arguments.writer and arguments.client_id % 2 == 0
+        flags = [] if arguments.writer and not is_promoted else ["--read-only"]
         mount = stack.enter_context(mount_volume(arguments.config, arguments.volume, *flags))
         stack.callback(mount.kill)  # A fenced mount exits with an error on SIGTERM.
         self.process = mount.process
         self._path = mount.path / "pages"
+        self._read_descriptor = os.open(self._path, os.O_RDONLY)
+        stack.callback(close_file, self._read_descriptor)
+        if is_promoted:
+            run_cleat("promote", mount.path)
         access_mode = os.O_RDWR if arguments.writer else os.O_RDONLY
         self._descriptor = os.open(self._path, access_mode)
         stack.callback(close_file, self._descriptor)
@@ -165,7 +173,7 @@ class MountFrontEnd:
 
     def read_run(self, offset: int) -> tuple[int, str]:
         """A page after the end of the file counts as zeros."""
-        page = os.pread(self._descriptor, PAGE_BYTES, offset)
+        page = os.pread(self._read_descriptor, PAGE_BYTES, offset)
         return PAGE_BYTES, decode_page(offset, page or bytes(PAGE_BYTES))
 
     def get_file_size(self) -> int:
@@ -273,6 +281,8 @@ class Workload:
                                  else self._random.randrange(HOT_PAGE_COUNT))
             else:
                 self._read_page(self._pick_page_to_read())
+            if not isinstance(self._front_end, NbdFrontEnd) and self._random.random() < 0.05:
+                self._scan_pages()
         stopping.set()
         for thread in self._page_cache_readers:
             thread.join()
@@ -284,6 +294,12 @@ class Workload:
 
     def read_all_pages(self) -> None:
         for page_index in range(self._get_newest_page_index() + 1):
+            self._read_page(page_index)
+
+    def _scan_pages(self) -> None:
+        """Makes a writer read ahead, into pages that it or its successor then overwrites."""
+        last_index = self._pick_page_to_read()
+        for page_index in range(max(0, last_index - SCAN_PAGE_COUNT), last_index):
             self._read_page(page_index)
 
     def _get_newest_page_index(self) -> int:

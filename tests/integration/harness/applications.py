@@ -54,6 +54,9 @@ def write_rocksdb_keys(database: Path) -> None:
         run_program("ldb", f"--db={database}", *command)
 
 
+def list_rocksdb_rows() -> list[str]:
+    return [f"key{index:05} : value{index}" for index in range(ROCKSDB_KEY_COUNT)]
+
+
 def check_rocksdb_keys(database: Path) -> None:
-    assert run_program("ldb", f"--db={database}", "scan").stdout.splitlines() == [
-        f"key{index:05} : value{index}" for index in range(ROCKSDB_KEY_COUNT)]
+    assert run_program("ldb", f"--db={database}", "scan").stdout.splitlines() == list_rocksdb_rows()
