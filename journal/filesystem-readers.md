@@ -35,7 +35,8 @@ reuse of its space. So the writer leaves the orphan in the metadata, which chang
 The flag was the parity of a counter in a field that 0.2.0 preserves. A plain bit would not do: a read fetches its data before the journal, and would miss a whole period of write-behind between the two.
 At first, zero meant write-through, and an independent test (model-run) got stale reads beside a writer of 0.2.0. Counting zero as set still missed such a writer after a newer one (K431).
 So the flag is now the epoch of the writer that has cleared it, and the counter only counts. Read responses already carried the last fence's epoch, in 0.2.0 too, so no request was added.
-The cost: a reader with `O_RDWR` waits from a new writer's fence to its first journal entry, at least the lease of 250 ms, and is refused after 60 s if that open fails.
+The cost: a reader with `O_RDWR` waits from a new writer's fence to its first journal entry, at least the lease of 250 ms. After a failed open or a metadata restore, that lasts until the next writer.
+The first version refused such a reader after 5 s, its opens included. The outside check then failed after a restore, where a node opens its files and is promoted next. Now the open succeeds, and answers wait.
 Rejected: a new format version would also exclude the readers of 0.2.0. An orphan as the flag, which 0.2.0 deletes at its open, would leave a window, because that deletion is not awaited.
 
 ## Promotion

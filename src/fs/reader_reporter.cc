@@ -10,8 +10,7 @@ namespace {
 
 constexpr Duration kStateCheckInterval = 1s;
 constexpr Duration kWriteThroughTimeout = 5s;
-// A new writer declares its mode after its open, which may wait out failovers.
-constexpr Duration kNewWriterTimeout = 2 * kDefaultRequestTimeout;
+constexpr Duration kNewWriterWarningInterval = 1min;
 constexpr Duration kWriteThroughPollInterval = 20ms;
 // A database has no file open at times, and its next open should not wait for the writer.
 constexpr Duration kWriteThroughLinger = 30s;
@@ -33,22 +32,34 @@ void ReaderReporter::SetReadWriteFileCount(size_t count) {
 
 Task<Errno> ReaderReporter::RefreshUntilWriteThrough() {
   const Instant start_time = clock_.Now();
-  Duration timeout = kWriteThroughTimeout;
+  Instant deadline = start_time + kWriteThroughTimeout;
   for (std::optional<Task<Status>> request;; co_await Sleep(clock_, kWriteThroughPollInterval)) {
     if (const Errno error = co_await reader_.Refresh()) co_return error;
     if (reader_.IsRetired()) co_return ESTALE;
     if (reader_.IsWriteThrough()) co_return 0;
     write_through_end_time_ = clock_.Now() + kWriteThroughLinger;
     if (!request) request = PublishState();
-    const bool has_new_writer = reader_.GetMetadata().GetWriteThroughEpoch() != 0;
-    if (has_new_writer && read_write_file_count_ > 0) timeout = kNewWriterTimeout;
-    if (clock_.Now() - start_time >= timeout) break;
+    if (reader_.GetMetadata().GetWriteThroughEpoch() != 0) {  // That writer has been fenced.
+      if (read_write_file_count_ == 0) co_return 0;
+      if (clock_.Now() >= start_time + kWriteThroughTimeout) LogWaitForNewWriter();
+      deadline = clock_.Now() + kWriteThroughTimeout;
+    }
+    if (clock_.Now() >= deadline) break;
   }
   spdlog::warn(
       "cannot serve a file that is opened with O_RDWR, because the writer has not stopped writing "
       "behind within {}; check that it and the controllers run, or promote this reader",
-      FormatDuration(timeout));
+      FormatDuration(kWriteThroughTimeout));
   co_return EROFS;
+}
+
+void ReaderReporter::LogWaitForNewWriter() {
+  if (clock_.Now() < next_warning_time_) return;
+  next_warning_time_ = clock_.Now() + kNewWriterWarningInterval;
+  spdlog::warn(
+      "calls wait while a file is open with O_RDWR, because writer epoch {} has declared no write "
+      "mode; start a writer that is newer than 0.2.0, or promote this reader",
+      volume_.GetObservedWriterEpoch());
 }
 
 Task<Status> ReaderReporter::WithdrawState() {
