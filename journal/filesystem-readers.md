@@ -54,6 +54,6 @@ so `ftell` would be silently wrong. A fix needs one backing file for each inode,
 
 Twenty promotions in a row, beside killed and paused writers in turn, took 0.30 to 0.35 s each and kept every append (one file, a default cluster on tmpfs, a busy machine). The lease takes 0.25 s of that.
 
-A review found that F3 blocked its own remedy: a reader that refused calls beside a dead writer also refused the open of its root, and so `cleat promote`. The root is now exempt.
+A review found that F3 blocked its own remedy: a reader that refused calls beside a dead writer also refused the open of its root, and so `cleat promote`. The root is now exempt. The outside check later found the same in the file daemon's promotion (K520).
 
 **Tests.** `mount_test.cc`, `MatchesReferenceWithCacheAndPromotions` and `test_filesystem_promotion.py`.

@@ -72,7 +72,8 @@ Task<Reply> Session::ExecuteRequest(Request request, Buffer shared_data) {
 }
 
 Task<Reply> Session::ExecuteMountRequest(Request request, Buffer shared_data) {
-  if (const Errno error = co_await mount_.ConfirmMetadata()) co_return {error};
+  // An attachment and a promotion must work while F3 holds back other calls.
+  if (const Errno error = co_await mount_.ConfirmDirectories()) co_return {error};
   switch (request.operation) {
     case Operation::kCheckWriter:
       co_return {mount_.GetWriter() == nullptr ? EROFS : 0};

@@ -219,6 +219,30 @@ TEST(SessionPropertyTest, RepliesAreDurableAndVisible) {
   }
 }
 
+TEST(SessionTest, ReaderThatHoldsBackCallsCanBePromoted) {
+  cleatfs::TestFileSystem system;
+  const cleatfs::InodeNumber file = system.CreateFile("file", "data");
+  const auto open_volume = [&](AccessMode mode) {
+    return MakeCompletedTask(Result<std::unique_ptr<Volume>>(std::make_unique<cleatfs::FakeVolume>(
+        system.scheduler, system.storage, mode == AccessMode::kWriter)));
+  };
+  const auto open_mount = [&](AccessMode mode) {
+    return *system.Run(cleatfs::Mount::Open(open_volume, system.clock, mode));
+  };
+  auto primary = open_mount(AccessMode::kWriter);
+  DelayingExecutor executor(system.scheduler);
+  TestDaemon daemon(open_mount(AccessMode::kReader), executor);
+  ASSERT_EQ(system.Run(daemon.mount->OpenFile(file, /*is_read_write=*/true)), 0);
+  system.scheduler.RunFor(2s);
+  system.storage.reader_states.clear();
+  ASSERT_TRUE(system.Run(primary->GetWriter()->RequestWriteBehind()).ok());
+  primary.reset();
+  ASSERT_EQ(system.Run(daemon.mount->ConfirmMetadata()), EROFS);
+  EXPECT_EQ(system.Run(daemon.session.ExecuteRequest({.operation = Operation::kPromote}, {})).error,
+            0);
+  EXPECT_EQ(system.Run(daemon.mount->Read(file, {0, 4})).data.view(), "data");
+}
+
 TEST(SessionPropertyTest, LaterRequestsFollowThoseOfKilledProcess) {
   for (uint64_t seed = 1; seed <= 5; ++seed) SessionPropertyRun(seed).CheckRequestsAfterDeath();
 }
