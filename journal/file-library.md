@@ -32,7 +32,8 @@ A light load misses it by about 200 µs, probably because that caller sleeps and
 
 T16 is not shown to be met. In three runs of 5 s (`bench/compare.py --workload t16 --volumes 1 --chunks 12 --rates 0`), the commit p99 was
 36, 31 and 30 ms with `--interface file_library`, and then 11, 10 and 10 ms with `c_api`. The generator itself was 6 to 9 ms late.
-The library's side made over 70 context switches for each write, against 2 to 5. The cause is not known.
+The library's side made over 70 context switches for each write, against 2 to 5. Those are the generator's own: its log thread spins on `sched_yield`, which switches on a busy machine.
+In another run with 88 for each write, that thread made 488,487 involuntary switches and the generating thread 93,424. No thread of the generator made over 604 voluntary ones.
 
 ## PolarDB
 
@@ -52,3 +53,19 @@ The two columns are single runs of different builds, so their rates do not compa
 The library's runs, here and above, preceded the writer's cache. The other read-only nodes were set up again after each promotion.
 
 A read-only node needed 10 to 25 s for one check of 500,000 rows under load. That was not profiled.
+
+### Buffered I/O
+
+PolarDB 17 ran with `file://` on six mounts of a busy machine, with scale 2 and `shared_buffers = 16MB`. The writer's mount started in write-behind, and wrote through once a read-only node had opened its files.
+Each load of 15 s ran once. No promotion was run in this mode.
+
+| | No faults | One chunkserver killed | Then 3,000 IOPS |
+| --- | --- | --- | --- |
+| Transactions/s | 993 | 883 | 142 |
+| Checks of the sums on five read-only nodes during the load, all of which passed | 140 | 133 | 15 |
+
+After each load, all six nodes had the same sums and row count.
+
+## RocksDB
+
+`test_rocksdb_read_only_instance_outlives_compaction` holds a read-only instance in a scan while the writer compacts its table away. Release 0.2.0 fails it with `ESTALE`. Secondary instances were not run.
