@@ -185,6 +185,8 @@ inline constexpr Duration kRoutePollTimeout = 15s;
 inline constexpr Duration kMinNoSpaceRetryDelay = 10ms;
 // A client returns from a relay to the primary after this long.
 inline constexpr Duration kRelayDuration = 60s;
+// See PrimaryCaller::IsPathCongested. It has expired when a client returns from a relay.
+inline constexpr Duration kPathCongestionLifetime = kRelayDuration / 2;
 // A chunk's primary avoids the members that its writer could not use for this long after the first
 // report. A writer therefore causes at most two handovers of a chunk in this time.
 inline constexpr Duration kUnusableMemberDuration = 5min;

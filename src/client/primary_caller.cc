@@ -128,6 +128,7 @@ void PrimaryCaller::SetServer(std::shared_ptr<ShardConnection> server) {
 void PrimaryCaller::RestartServerTimeout() {
   oldest_call_since_ = idle_since_ = clock_.Now();
   ignores_progress_ = false;
+  failed_attempt_count_ = 0;
 }
 
 void PrimaryCaller::ExtendServerTimeout(Duration pause) {
@@ -178,6 +179,14 @@ Duration PrimaryCaller::GetOldestCallDelay(Instant now) const {
         std::clamp(server_contact_time_, since, since + kBulkStallTimeout - kUnusableServerTimeout);
   }
   return now - since - GetTransferAllowance(shape.payload_bytes);
+}
+
+bool PrimaryCaller::IsPathCongested(Instant now) const {
+  if (!primary_ || server_ != primary_) return false;
+  return std::ranges::any_of(std::array{Lane::kBacklog, Lane::kBulk}, [&](Lane lane) {
+    return primary_->GetMonitor(lane, /*is_read=*/false).GetSendProgressTime() >
+           now - kPathCongestionLifetime;
+  });
 }
 
 std::string PrimaryCaller::DescribeState() const {
@@ -369,12 +378,19 @@ void PrimaryCaller::RecordProgress(const PrimaryCall& oldest, Instant now) {
           kMaxQueuedWriteCount * GetTransferAllowance(oldest.shape_.payload_bytes)) {
     write_timeout_factor_ *= 2;
     server_contact_time_ = Instant::min();
-    RecordFailure(Status(StatusCode::kTimeout));
+    DiscardProgress();
   }
 }
 
 void PrimaryCaller::RecordFailure(const Status& status) {
   if (status.code() == StatusCode::kOverloaded) return RestartServerTimeout();
+  // A server evicts a slow sender, and the path may have lost its notification of the overload.
+  if (!IsPathCongested(clock_.Now()) || ++failed_attempt_count_ >= kMaxFailedAttempts) {
+    DiscardProgress();
+  }
+}
+
+void PrimaryCaller::DiscardProgress() {
   progress_time_ = Instant::min();
   ignores_progress_ = IsServerUnusable(clock_.Now());
 }

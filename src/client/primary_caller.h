@@ -61,6 +61,9 @@ class PrimaryCaller {
   bool IsServerUnusable(Instant now) const {
     return GetOldestCallDelay(now) >= kUnusableServerTimeout;
   }
+  // Whether the server is the primary, and has recently accepted overdue payloads from this client.
+  // TCP can starve a connection of such a path for longer than any timeout (K480).
+  bool IsPathCongested(Instant now) const;
   Epoch GetEpoch() const { return epoch_; }
   std::string DescribeState() const;
 
@@ -100,6 +103,7 @@ class PrimaryCaller {
   void MonitorOverdueCalls(Instant now);
   void RecordProgress(const PrimaryCall& oldest, Instant now);
   void RecordFailure(const Status& status);
+  void DiscardProgress();
   void Unregister(PrimaryCall& call);
 
   Clock& clock_;
@@ -121,6 +125,7 @@ class PrimaryCaller {
   // kUnusableServerTimeout, or a path on which each attempt advances and then fails would be kept.
   Instant progress_time_ = Instant::min();
   bool ignores_progress_ = false;
+  int failed_attempt_count_ = 0;  // Of the oldest call, while IsPathCongested.
   // When the foreground lane last advanced while the oldest call was a bulk one in transit.
   Instant server_contact_time_ = Instant::min();
   int64_t write_timeout_factor_ = 1;  // Doubles until there is an answer.

@@ -205,6 +205,7 @@ void Router::PollIfDue() {
       proto::ChunkEpoch& report = *request.add_unanswered_chunks();
       report.set_index(index);
       report.set_epoch(chunks_[index].GetEpoch());
+      if (chunks_[index].IsPathCongested(now)) request.add_congested_chunk_indexes(index);
     }
   }
   if (request.chunk_indexes().empty()) return;

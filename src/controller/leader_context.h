@@ -3,6 +3,7 @@
 #include "controller/controller_options.h"
 #include "controller/metadata/metadata_writer.h"
 #include "controller/nodes/report_scheduler.h"
+#include "controller/placement/epoch_log.h"
 #include "controller/volumes/reader_state_table.h"
 #include "controller/volumes/volume_users.h"
 #include "rpc/rpc.h"
@@ -27,6 +28,7 @@ struct LeaderContext {
   MetadataWriter& writer;
 
   ReportScheduler reports{state};
+  EpochLog epoch_log{};
   VolumeUsers volume_users{};
   ReaderStateTable reader_states{};
   std::deque<std::shared_ptr<VolumeCreation>> waiting_creations{};

@@ -72,6 +72,7 @@ void StoreHandover(LeaderContext& context, ChunkState& chunk, ChunkRecord record
     ++context.handover_count;
     chunk.is_granted_in_advance = true;
     SetGrant(context, record, successor_index, *chunk.nodes[successor_index]);
+    context.epoch_log.LogEpoch(chunk, record, context.Now());
     if (successor_index != chunk.record.primary_index) {
       record.predecessor_mask = 1U << chunk.record.primary_index;
     }
@@ -138,6 +139,7 @@ bool GrantNextEpoch(LeaderContext& context, ChunkState& chunk) {
   }
   ++(record.successor_index == kNoIndex ? context.failover_count : context.handover_count);
   SetGrant(context, record, *index, *chunk.nodes[*index]);
+  context.epoch_log.LogEpoch(chunk, record, context.Now());
   context.writer.WriteChunk(chunk, record, deposed);
   return true;
 }

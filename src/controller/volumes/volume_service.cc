@@ -407,14 +407,16 @@ absl::btree_set<uint64_t> HandleUnansweredChunks(LeaderContext& context, VolumeS
       if (node != nullptr) node->session.has_stalled_chunk = true;
     }
   }
+  const absl::btree_set<uint64_t> congested_indexes(request.congested_chunk_indexes().begin(),
+                                                    request.congested_chunk_indexes().end());
   absl::btree_set<uint64_t> relayed_indexes;
   for (const proto::ChunkEpoch& report : request.unanswered_chunks()) {
     if (report.index() >= volume.chunks.size()) continue;
     ChunkState& chunk = volume.chunks[report.index()];
     if (!chunk.IsStored() || chunk.record.epoch != report.epoch() || !IsServing(chunk)) continue;
-    if ((request.is_writer() && kWriters.Contains(peer.role)) || ConfirmPrimaryFault(chunk)) {
-      MarkPrimaryUnusable(context, chunk);
-    }
+    const bool is_conclusive = request.is_writer() && kWriters.Contains(peer.role) &&
+                               !congested_indexes.contains(report.index());
+    if (is_conclusive || ConfirmPrimaryFault(chunk)) MarkPrimaryUnusable(context, chunk);
     if (IsPrimaryStaying(chunk) || IsHandoverOverdue(chunk, context.Now()))
       relayed_indexes.insert(report.index());
   }

@@ -151,6 +151,15 @@ TEST_F(UnusablePrimaryTest, FalseReportsCauseTwoHandoversAndTheWriterThenUsesARe
   CheckContents();
 }
 
+TEST_F(UnusablePrimaryTest, WriterOnACongestedPathGetsRelaysAndMovesNothing) {
+  proto::GetRoutesRequest request = MakeWriterReport();
+  request.add_congested_chunk_indexes(0);
+  const auto routes = cluster->RunTask(GetAdministrator().Call(kGetRoutes, request));
+  EXPECT_EQ(routes->chunks(0).relay_indexes_size(), 2);
+  simulation.RunFor(1s);
+  EXPECT_EQ(CountNewEpochs(), 0);
+}
+
 TEST_F(UnusablePrimaryTest, FullPrimaryMovesToAReportedMemberThatTheWriterReachesByRelay) {
   for (const Node* node : {primary, backups[0]}) cluster->Isolate(*node, {writer_node});
   ASSERT_TRUE(WriteWithin(2 * kStallPerServer));

@@ -70,6 +70,23 @@ TEST_F(ProgressTest, WriteThatBarelyAdvancesIsReportedAndContinues) {
   EXPECT_TRUE(simulation.RunUntilDone(write).ok());
 }
 
+TEST_F(ProgressTest, CongestedPathIsReportedAsSuchAndOnlyAfterRepeatedFailures) {
+  on_write = [](const ReceivedWrite& write) {
+    constexpr Notification<Empty> kReceiveDelayed{18, kChunkservers};
+    SendNotification(*write.responder.GetChannel(), kReceiveDelayed, {});
+  };
+  const Task<Status> write = Write({0, 4 * kMiB});
+  for (int attempt_count = 1; attempt_count <= kMaxFailedAttempts; ++attempt_count) {
+    simulation.RunFor(5s);
+    EXPECT_FALSE(IsPrimaryReported());
+    ASSERT_EQ(writes.size(), attempt_count);
+    Answer(1, Status(StatusCode::kUnavailable));
+  }
+  simulation.RunFor(kResendDelay);
+  EXPECT_TRUE(IsPrimaryReported());
+  EXPECT_THAT(route_requests.back().congested_chunk_indexes(), testing::ElementsAre(0));
+}
+
 TEST_F(ProgressTest, ServerLearnsThatAReadHasTimedOut) {
   std::vector<Responder> responders;
   on_read = [&](const ReadRequest&, const Responder& responder) {
