@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures the database mix while one of nine chunkservers is disturbed (T11 and T19).
+"""Measures the database mix while one of nine chunkservers is disturbed (T11, T12, T19, T23).
 
 Each disturbance gets a new cluster, in a private network namespace, which needs root. Every read is
 verified. See bench/README.md.
@@ -23,19 +23,21 @@ from suite.recovery import compute_recovery_seconds
 from suite.results import format_number
 
 NAMESPACE_VARIABLE = "CLEAT_BENCH_IN_NAMESPACE"
-WORKLOAD = "database"
 WARMUP_S = 1
 # The measured time before the disturbance, which gives the usual p99.
 UNDISTURBED_S = 2
 
 
 def format_result(result: RunResult) -> str:
-    commits, reads = result.classes["commit"], result.classes["reads"]
-    values_ms = {"commit p50": commits.p50_ms, "p99": commits.p99_ms, "p99.9": commits.p999_ms,
-                 "worst volume p99": commits.worst_volume_p99_ms, "read p99": reads.p99_ms,
-                 "longest stall": result.longest_write_stall_ms,
-                 "generator p99": result.lateness_p99_ms or 0}
-    return ", ".join(f"{name} {format_number(value)}" for name, value in values_ms.items())
+    commits = result.classes.get("commit") or result.classes["small_writes"]
+    reads = result.classes.get("reads")
+    values = {"commit p50": commits.p50_ms, "p99": commits.p99_ms, "p99.9": commits.p999_ms,
+              "max": commits.max_ms, "worst volume p99": commits.worst_volume_p99_ms,
+              **({"read p99": reads.p99_ms} if reads else {}),
+              "longest stall": result.longest_write_stall_ms,
+              "generator p99": result.lateness_p99_ms or 0,
+              "writes/s": result.classes["writes"].requests_per_second}
+    return ", ".join(f"{name} {format_number(value)}" for name, value in values.items())
 
 
 def count_primaries(cluster: CleatCluster, name: str) -> int:
@@ -71,7 +73,7 @@ def measure_disturbance(cluster: CleatCluster, client: LoadProcess, load: Load, 
 
 
 def run_disturbance(name: str, arguments: argparse.Namespace, options: Sequence[str]) -> None:
-    volumes = VolumeSet(arguments.volumes, arguments.chunks, WORKLOAD)
+    volumes = VolumeSet(arguments.volumes, arguments.chunks, arguments.workload)
     with ExitStack() as stack:
         cluster = stack.enter_context(run_temporary_cluster(arguments, [
             "--chunkservers", str(arguments.chunkservers), "--log-size", arguments.log_size,
@@ -84,7 +86,7 @@ def run_disturbance(name: str, arguments: argparse.Namespace, options: Sequence[
             command, names, volumes, arguments.working_set_mib,
             cluster.config_path.with_name("workload.toml")))
         cluster.wait_until_healthy()
-        load = Load(REFERENCE, WORKLOAD, volumes, rate=arguments.rate)
+        load = Load(REFERENCE, arguments.workload, volumes, rate=arguments.rate)
         measure_disturbance(cluster, client, load, name, cluster.find_primary(names[0]), arguments)
         client.read_back()
 
@@ -95,6 +97,8 @@ def main() -> None:
     add_cluster_arguments(parser)
     parser.add_argument("--disturbances", nargs="+", choices=DISTURBANCES, default=DISTURBANCES)
     parser.add_argument("--load-program", type=Path, default=Path("build/bin/cleat-load"))
+    parser.add_argument("--workload", default="database",
+                        help="a preset of `cleat bench`; without commits, its small writes count")
     parser.add_argument("--log-size", default="256MiB", help="of each chunkserver")
     parser.add_argument("--timeline", action="store_true", help="also print each interval's p99")
     for name, default, description in (

@@ -80,10 +80,11 @@ def slow_down_disk(cluster: CleatCluster, name: str) -> Iterator[None]:
 
 
 @contextmanager
-def load_other_volume(cluster: CleatCluster, *bench_options: str) -> Iterator[None]:
+def load_other_volume(cluster: CleatCluster, *bench_options: str,
+                      is_prefilled: bool = False) -> Iterator[None]:
     names = cluster.create_volumes(1, 12, prefix="other")
-    command = [*cluster.client_command, "bench", *names, "--overwrite", "--no-prefill",
-               "--duration", "1d", *bench_options]
+    command = [*cluster.client_command, "bench", *names, "--overwrite", "--duration", "1d",
+               *([] if is_prefilled else ["--no-prefill"]), *bench_options]
     with start_command(command) as process:
         wait_for_phase(process, "measure")
         yield

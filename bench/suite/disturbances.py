@@ -13,8 +13,11 @@ from functools import partial
 from . import node_changes
 from .cleat_cluster import CleatCluster
 from .cleat_faults import load_other_volume, pause_processes, set_latency
+from .cleat_load import format_stream
+from .model import Stream
 from .node_changes import run_change
 from .processes import run_command, start_command
+from .targets import KIB
 
 # T11 applies from this long after a machine has become slow.
 DETECTION_TIME_S = 5
@@ -87,6 +90,18 @@ def pause_periodically(cluster: CleatCluster, name: str, pause_s: float,
         thread.join()
 
 
+@contextmanager
+def flood_with_reads(cluster: CleatCluster, name: str) -> Iterator[None]:
+    """The streams of the `flood` preset, as reads."""
+    path = cluster.config_path.with_name("read_flood.toml")
+    streams = [Stream("page", "read", 16 * KIB, depth=256),
+               Stream("bulk", "read", 1024 * KIB, depth=16)]
+    path.write_text("".join(map(format_stream, streams)))
+    with load_other_volume(cluster, "--workload", str(path), "--working-set", "256MiB",
+                           is_prefilled=True):
+        yield
+
+
 DISTURBANCES = {
     "none": Disturbance(lambda cluster, name: nullcontext()),
     **{f"{device}-{latency_ms}ms": Disturbance(
@@ -109,4 +124,5 @@ DISTURBANCES = {
     "added_node": Disturbance(partial(run_change, node_changes.add_node)),
     "rolling_restart": Disturbance(partial(run_change, node_changes.restart_all_nodes)),
     "flood": Disturbance(lambda cluster, name: load_other_volume(cluster, "--workload", "flood")),
+    "read_flood": Disturbance(flood_with_reads),
 }
