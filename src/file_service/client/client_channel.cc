@@ -7,12 +7,6 @@
 #include "io/loop/spin_wait.h"
 
 namespace cleat::file_service {
-namespace {
-
-// A channel that was idle for longer has a light load, and does not poll.
-constexpr Duration kMaxPollingIdleTime = 20ms;
-
-}  // namespace
 
 Errno ClientChannel::Connect(const std::string& socket_path, const AttachRequest& request,
                              RandomId& daemon_id) {
@@ -46,16 +40,13 @@ void ClientChannel::WaitForReply(Duration timeout) {
   if (HasReply() || is_disconnected_) return;
   if (timeout <= 0ns) return PollSocket(0ns);
   const TimePoint start_time = TimePoint::clock::now();
-  if (memory_->rings.allows_polling != 0 && start_time - last_wait_end_ < kMaxPollingIdleTime) {
-    SpinUntil([this] { return HasReply(); }, timeout);
-  }
+  if (memory_->rings.allows_polling != 0) SpinUntil([this] { return HasReply(); }, timeout);
   for (Duration remaining = timeout; !HasReply() && !is_disconnected_ && remaining > 0ns;) {
     RequestNotification();
     remaining = std::max(start_time + timeout - TimePoint::clock::now(), 0ns);
     if (!HasReply()) PollSocket(remaining);
   }
-  last_wait_end_ = TimePoint::clock::now();
-  RecordWaitTime(last_wait_end_ - start_time);
+  RecordWaitTime(TimePoint::clock::now() - start_time);
 }
 
 void ClientChannel::PollSocket(Duration timeout) {

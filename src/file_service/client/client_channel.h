@@ -42,7 +42,6 @@ class ClientChannel {
   uint64_t request_count_ = 0;
   uint64_t reply_count_ = 0;
   size_t notification_count_ = 0;  // Bytes that the daemon has sent, or is about to send.
-  TimePoint last_wait_end_;
 };
 
 }  // namespace cleat::file_service
