@@ -28,9 +28,18 @@ Only the chosen designs were built.
 | 4 KiB, `--interval-us 30000` | 2,204, 2,197 | 2,446, 2,364 |
 
 The target of 20 µs holds for commits without a pause. At 1 ms the noise hides the difference.
-A light load misses it by about 200 µs, probably because that caller sleeps and the volume's polls.
+A light load missed it by about 200 µs, because a channel that had been idle for 20 ms did not poll. That rule is deleted. On an idle machine, in alternating runs, the file's p50 less the volume's was:
 
-T16 is not shown to be met. In three runs of 5 s (`bench/compare.py --workload t16 --volumes 1 --chunks 12 --rates 0`), the commit p99 was
+| Load | With the rule, µs | Without, µs |
+| --- | --- | --- |
+| `--interval-us 30000 --commit-count 100` | 218, 166, 99 | -31, 28, 65 |
+| No pause, which the rule did not affect | 22, 14, 31 | 27, 0, 13 |
+
+So 20 µs is not met in every run. The slowest of the 100 file commits took 1.7, 1.2 and 1.3 ms before, and 0.9, 3.0 and 2.8 ms after; the volume's took 1.1 to 2.6 ms.
+A lightly loaded caller now uses its core while it waits, as in the volume API.
+
+T16 is missed. On an idle machine, with `--working-set-mib 256`, the library's commit p99 was 1.36, 1.19 and 1.01 ms, with 0.0 context switches for each write on its side.
+Earlier, on a busy machine, in three runs of 5 s (`bench/compare.py --workload t16 --volumes 1 --chunks 12 --rates 0`), the commit p99 was
 36, 31 and 30 ms with `--interface file_library`, and then 11, 10 and 10 ms with `c_api`. The generator itself was 6 to 9 ms late.
 The library's side made over 70 context switches for each write, against 2 to 5. Those are the generator's own: its log thread spins on `sched_yield`, which switches on a busy machine.
 In another run with 88 for each write, that thread made 488,487 involuntary switches and the generating thread 93,424. No thread of the generator made over 604 voluntary ones.

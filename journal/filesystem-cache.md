@@ -26,6 +26,19 @@ the mount's cache 256 MiB, and `shared_buffers` 32 MiB. ext4 is on a loop device
 **Two targets are missed.** The 8 KiB scan has 34 to 37% of the 1 MiB rate, instead of 80%, and PostgreSQL's scan is slower than on ext4. A cached read takes 27 to 31 us, about what
 [a FUSE request without I/O](filesystem-speed.md) costs, and the target needs 13. A read without a request needs the kernel's page cache, which [cannot check the lease](filesystem-strict-mount.md).
 
+`bench/file_scans.py` adds the library and readers. Three runs on an idle machine, with the same set-up:
+
+| Interface | 8 KiB, MiB/s | 1 MiB, MiB/s | `fstat`, us |
+| --- | --- | --- | --- |
+| Mount, writer | 137, 138, 118 | 552, 551, 502 | 1, 1, 1 |
+| Library, writer | 375, 460, 300 | 840, 680, 600 | 9, 6, 11 |
+| Mount, reader | 45, 44, 39 | 502, 525, 416 | 99, 106, 114 |
+| Library, reader | 79, 87, 68 | 657, 659, 577 | 49, 46, 52 |
+
+The library's writer has 45 to 68%. More would need a cache in the calling process, with the lease in shared memory.
+A reader's `fstat` is the one journal check that any current read needs. So read-ahead could at most double a reader's 8 KiB scan, to about a quarter of the 1 MiB rate.
+The journaled mark below would charge a journal write to the first commit in each log segment for that.
+
 ## Not built
 
 | Idea | Why |
