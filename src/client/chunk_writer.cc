@@ -206,7 +206,8 @@ Status ChunkWriter::Entry::SendAttempt(Rpc& rpc, const std::shared_ptr<Channel>&
                          .completed_below = owner.entries_.front()->wire_id,
                          .payload_crc = write.payload_crc},
                 .payload = write.payload,
-                .trailer = Buffer::CopyFrom(ViewArrayBytes<RequestId>(depends_on))});
+                .trailer = Buffer::CopyFrom(ViewArrayBytes<RequestId>(depends_on)),
+                .is_urgent = write.is_serial});
 }
 
 Result<Duration> ChunkWriter::Entry::AcceptResponse(Message response) {

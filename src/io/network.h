@@ -105,6 +105,8 @@ class MessageReceiver {
   virtual ~MessageReceiver() = default;
 
   virtual void HandleMessage(const std::shared_ptr<Channel>& channel, Message message) = 0;
+  // Whether `message` may pass the earlier messages that wait for a saturated loop.
+  virtual bool IsUrgent(const Message& /*message*/) const { return false; }
   // A hint that messages of `channel` may have been lost. Loss can also occur without it.
   // `reason` is kPermissionDenied or kUnsupportedVersion if either side rejected the handshake.
   virtual void HandleDisconnect(Channel& channel, const Status& reason) = 0;

@@ -80,6 +80,7 @@ struct Record {
   std::optional<PrimaryWait> wait_cause;
   bool may_use_reserve = false;  // For admission (kWriteFromReserve). Neither stored nor sent.
   WorkClass work_class = WorkClass::kForeground;  // Neither stored nor sent.
+  bool is_urgent = false;                         // See Packet. Not stored.
   bool is_payload_lost = false;  // No replica has a good copy, and `payload` is zeros.
 };
 

@@ -167,6 +167,7 @@ class Rpc final : public MessageReceiver {
   const RevocationList& GetRevocations() const { return revocations_; }
 
   void HandleMessage(const std::shared_ptr<Channel>& channel, Message message) override;
+  bool IsUrgent(const Message& message) const override;
   void HandleDisconnect(Channel& channel, const Status& reason) override;
   void HandleReceiveDelay(Channel& channel) override;
   Status CheckServer(const PeerIdentity& server) const override { return CheckNotRevoked(server); }

@@ -19,9 +19,17 @@ namespace cleat {
 enum class MessageKind : uint16_t { kNotification = 1, kRequest = 2, kResponse = 3 };
 
 struct Envelope {
+  static constexpr uint16_t kUrgentFlag = 1;
+
+  bool IsUrgent() const {
+    return kind != MessageKind::kResponse && (status_code & kUrgentFlag) != 0;
+  }
+
   uint16_t method_id = 0;
   MessageKind kind = MessageKind::kNotification;
-  uint16_t status_code = 0;  // If not zero, the body of a response is the error message.
+  // If not zero, the body of a response is the error message. The other kinds have flags here,
+  // which release 0.2.0 ignores.
+  uint16_t status_code = 0;
   // The class of the sender's channel, which the recipient's side adopts. Zero in a response.
   WorkClass work_class = WorkClass::kForeground;
   uint8_t allows_relay = 0;  // See Channel::AllowsRelay.
@@ -64,6 +72,7 @@ struct Packet {
   Buffer payload;
   Buffer trailer;              // Header bytes after a fixed-layout body.
   PayloadChecksums checksums;  // See Message.
+  bool is_urgent = false;      // A commit waits for it. Never a response. See MessageReceiver.
 };
 
 // Returns a header that holds `envelope`, followed by `body_bytes` uninitialized bytes.
@@ -73,7 +82,10 @@ Buffer EncodeHeader(const Envelope& envelope, std::string_view body, std::string
 Buffer EncodeHeader(const Envelope& envelope, const google::protobuf::MessageLite& body);
 
 template <typename Body>
-Message EncodeMessage(const Envelope& envelope, Packet<Body> packet) {
+Message EncodeMessage(Envelope envelope, Packet<Body> packet) {
+  if (packet.is_urgent && envelope.kind != MessageKind::kResponse) {
+    envelope.status_code |= Envelope::kUrgentFlag;
+  }
   if constexpr (SelfEncodingBody<Body>) {
     Buffer header = AllocateHeader(envelope, packet.body.GetEncodedBytes());
     packet.body.Encode(header.data() + sizeof(Envelope));
@@ -89,8 +101,9 @@ Message EncodeMessage(const Envelope& envelope, Packet<Body> packet) {
 // `message.header` holds at least an Envelope. Returns nothing if the body is malformed.
 template <typename Body>
 std::optional<Packet<Body>> DecodeMessage(Message message) {
-  std::string_view bytes = message.header.view().substr(sizeof(Envelope));
+  std::string_view bytes = message.header.view();
   Packet<Body> packet;
+  packet.is_urgent = ConsumeStruct<Envelope>(bytes).value().IsUrgent();
   packet.payload = std::move(message.payload);
   packet.checksums = std::move(message.checksums);
   if constexpr (SelfEncodingBody<Body>) {

@@ -345,7 +345,8 @@ void Follower::SendStatus(Channel& channel, Seq durable_seq) {
   // Its prefix may pass the floor before that is durable, and must not count as complete (P1).
   if (floor_task_.IsRunning()) status.is_partial = 1;
   const Duration disk_latency = replica_.GetContext().store.GetStats().backlog_write_latency;
-  SendNotification(channel, kStatus, {.body = status, .trailer = EncodeDiskLatency(disk_latency)});
+  SendNotification(channel, kStatus,
+                   {.body = status, .trailer = EncodeDiskLatency(disk_latency), .is_urgent = true});
 }
 
 }  // namespace cleat

@@ -107,7 +107,9 @@ void FollowerLink::SendAppend(const Record& record, Lane lane, CheckpointLimits 
   }
   sent_complete_seq_ = GetCompleteSeq();
   SendNotification(channel, kAppend,
-                   {{address_, limits, record.header, sent_complete_seq_}, record.payload});
+                   {.body = {address_, limits, record.header, sent_complete_seq_},
+                    .payload = record.payload,
+                    .is_urgent = record.is_urgent});
   if (lane == Lane::kForeground) GetPiggybackQueue().HandleAppend(now);
   last_sent_seqs_[static_cast<size_t>(lane)] = record.header.seq;
   append_time_ = now;

@@ -36,6 +36,7 @@ Result<Submission> DecodeWrite(RecordType type, bool may_use_reserve, Packet<Wri
                                     .type = type},
                                    std::move(packet.payload)}};
   submission.record.may_use_reserve = may_use_reserve;
+  submission.record.is_urgent = packet.is_urgent;
   CLEAT_RETURN_IF_ERROR(ValidateRecordFormat(submission.record));
   std::string_view trailer = packet.trailer.view();
   while (submission.depends_on.size() < kMaxDependencies) {

@@ -49,6 +49,27 @@ void NetworkThread::ResumeConnections() {
   for (const auto& connection : std::exchange(paused_connections_, {})) connection->ResumeReceive();
 }
 
+void NetworkThread::AddDeliveryTurn(DeliveryTurn turn) {
+  if (delivery_turns_.empty()) ScheduleDeliveryTurns();
+  delivery_turns_.push_back(std::move(turn));
+}
+
+void NetworkThread::ScheduleDeliveryTurns() {
+  home_.GetSlices().PushBack(WorkClass::kForeground, [this] { RunDeliveryTurns(); });
+}
+
+void NetworkThread::RunDeliveryTurns() {
+  for (uint64_t slice_bytes = 0; slice_bytes < kBytesPerSlice && !delivery_turns_.empty();) {
+    auto& [connection, turn_bytes] = delivery_turns_.front();
+    const uint64_t byte_count =
+        connection->DeliverMessages(std::min(turn_bytes, kBytesPerSlice - slice_bytes));
+    slice_bytes += byte_count;
+    turn_bytes -= std::min(turn_bytes, byte_count);
+    if (turn_bytes == 0 || connection->inbox_.empty()) delivery_turns_.pop_front();
+  }
+  if (!delivery_turns_.empty()) ScheduleDeliveryTurns();
+}
+
 // A batch refers to its connections by plain pointers. They stay valid because the home loop's last
 // callback, from Close or Recall, holds a reference and returns it after the last incoming batch.
 
@@ -130,35 +151,48 @@ void OffloadedConnection::PublishWorkClass() {
 
 void OffloadedConnection::ReceiveBatch(std::span<MessageBatcher::Item> batch) {
   for (MessageBatcher::Item& item : batch) __builtin_prefetch(item.message.header.data());
-  for (auto item = batch.begin(); item != batch.end();) {
-    OffloadedConnection& connection = *item->connection;
-    for (; item != batch.end() && item->connection == &connection; ++item) {
-      connection.inbox_.push_back(std::move(item->message));
-    }
-    if (connection.owner_ == nullptr) {
-      connection.Close();
-    } else if (connection.owner_->GetWorkClass() == WorkClass::kForeground) {
-      connection.DeliverMessages();
+  for (auto first = batch.begin(); first != batch.end();) {
+    OffloadedConnection* connection = first->connection;
+    const auto end = std::find_if(first, batch.end(),
+                                  [&](const auto& item) { return item.connection != connection; });
+    connection->ReceiveMessages({std::exchange(first, end), end});
+  }
+}
+
+void OffloadedConnection::ReceiveMessages(std::span<MessageBatcher::Item> items) {
+  const auto is_foreground = [this] {
+    return owner_ != nullptr && owner_->GetWorkClass() == WorkClass::kForeground;
+  };
+  uint64_t deferred_bytes = 0;
+  for (MessageBatcher::Item& item : items) {
+    if (is_foreground() && owner_->IsUrgent(item.message)) {
+      inbox_.push_front(std::move(item.message));
+      DeliverMessages(/*min_bytes=*/1);
     } else {
-      connection.ScheduleDelivery();
+      deferred_bytes += GetChargedBytes(item.message);
+      inbox_.push_back(std::move(item.message));
     }
   }
+  if (owner_ == nullptr) return Close();
+  if (deferred_bytes == 0) return;
+  is_foreground() ? thread_.AddDeliveryTurn({shared_from_this(), deferred_bytes})
+                  : ScheduleDelivery();
 }
 
 void OffloadedConnection::ScheduleDelivery() {
   if (std::exchange(is_delivery_scheduled_, true)) return;
   auto deliver = [self = shared_from_this()] {
     self->is_delivery_scheduled_ = false;
-    self->DeliverMessages();
+    self->DeliverMessages(kBytesPerSlice);
+    if (!self->inbox_.empty()) self->ScheduleDelivery();
   };
   thread_.home_.GetSlices().PushBack(owner_->GetWorkClass(), std::move(deliver),
                                      owner_->GetPeer().volume);
 }
 
-void OffloadedConnection::DeliverMessages() {
+uint64_t OffloadedConnection::DeliverMessages(uint64_t min_bytes) {
   uint64_t byte_count = 0;
-  while (!inbox_.empty() &&
-         (byte_count < kBytesPerSlice || owner_->GetWorkClass() == WorkClass::kForeground)) {
+  while (!inbox_.empty() && byte_count < min_bytes) {
     Message message = std::move(inbox_.front());
     inbox_.pop_front();
     byte_count += GetChargedBytes(message);
@@ -167,9 +201,9 @@ void OffloadedConnection::DeliverMessages() {
   }
   cost_ += byte_count;
   ReleaseMessages(byte_count);
-  if (owner_ == nullptr) return;
-  PublishWorkClass();
-  inbox_.empty() ? FinishDelivery() : ScheduleDelivery();
+  if (owner_ != nullptr) PublishWorkClass();
+  FinishDelivery();
+  return byte_count;
 }
 
 void OffloadedConnection::ReleaseMessages(uint64_t byte_count) {

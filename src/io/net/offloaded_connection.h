@@ -57,7 +57,17 @@ class NetworkThread {  // NOLINT(clang-analyzer-optin.performance.Padding)
  private:
   friend class OffloadedConnection;
 
+  // Consecutive messages in the inbox of a foreground connection.
+  struct DeliveryTurn {
+    std::shared_ptr<OffloadedConnection> connection;
+    uint64_t byte_count = 0;
+  };
+
   void ResumeConnections();
+  // Turns run in order of arrival, in slices, so an urgent message waits for at most one slice.
+  void AddDeliveryTurn(DeliveryTurn turn);
+  void ScheduleDeliveryTurns();
+  void RunDeliveryTurns();
 
   EventLoop& home_;
   const std::unique_ptr<EventLoop> loop_;
@@ -66,6 +76,8 @@ class NetworkThread {  // NOLINT(clang-analyzer-optin.performance.Padding)
   // Written by the home loop.
   alignas(kCacheLineBytes) MessageBatcher outgoing_;
   std::atomic<uint64_t> delivered_bytes_ = 0;
+  // A slice is scheduled or running unless this is empty.
+  std::deque<DeliveryTurn, FreeListAllocator<DeliveryTurn>> delivery_turns_;
 
   // Set by the network thread, and cleared by the home loop when it posts ResumeConnections.
   alignas(kCacheLineBytes) std::atomic<bool> has_paused_connections_ = false;
@@ -79,7 +91,8 @@ class NetworkThread {  // NOLINT(clang-analyzer-optin.performance.Padding)
 };
 
 // The home loop's handle on a connection that runs on a NetworkThread. Messages keep their order in
-// both directions. Home loop only. Call Close or Recall before releasing it.
+// both directions, except that a foreground connection delivers urgent ones first. Home loop only.
+// Call Close or Recall before releasing it.
 class OffloadedConnection final  // NOLINT(clang-analyzer-optin.performance.Padding)
     : public std::enable_shared_from_this<OffloadedConnection>,
       private Connection::Owner {
@@ -88,6 +101,8 @@ class OffloadedConnection final  // NOLINT(clang-analyzer-optin.performance.Padd
   class Owner : public Connection::Owner {
    public:
     virtual const PeerIdentity& GetPeer() const = 0;
+    // See MessageReceiver.
+    virtual bool IsUrgent(const Message& message) const = 0;
     // Ends a Recall, after the last message. `queue` has the frames that were not sent.
     virtual void HandleReturn(ConnectionState state, FrameQueue& queue) = 0;
   };
@@ -131,11 +146,15 @@ class OffloadedConnection final  // NOLINT(clang-analyzer-optin.performance.Padd
   static void ReceiveBatch(std::span<MessageBatcher::Item> batch);
 
  private:
+  friend class NetworkThread;
+
   // On the home loop.
   void SetAccountedBytes(uint64_t byte_count);
   void PublishWorkClass();
+  void ReceiveMessages(std::span<MessageBatcher::Item> items);
   void ScheduleDelivery();
-  void DeliverMessages();
+  // Delivers from `inbox_` until it is empty or `min_bytes` is reached. Returns the bytes.
+  uint64_t DeliverMessages(uint64_t min_bytes);
   void ReleaseMessages(uint64_t byte_count);
   void FinishDelivery();
 

@@ -110,6 +110,10 @@ class TcpNetwork::TcpChannel : public Channel,
     network_.receiver_->HandleMessage(shared_from_this(), std::move(message));
   }
 
+  bool IsUrgent(const Message& message) const final {
+    return network_.receiver_ != nullptr && network_.receiver_->IsUrgent(message);
+  }
+
   void HandleReceiveDelay() final {
     if (network_.receiver_ != nullptr) network_.receiver_->HandleReceiveDelay(*this);
   }

@@ -48,5 +48,18 @@ TEST(PendingCallTest, HandlerOfADisconnectMayRestartAndDestroyCalls) {
   EXPECT_THAT(failed.codes, testing::ElementsAre(StatusCode::kUnavailable));
 }
 
+TEST(EnvelopeTest, UrgencyIsSentWithARequestAndNeverBecomesAStatusCode) {
+  for (const MessageKind kind :
+       {MessageKind::kNotification, MessageKind::kRequest, MessageKind::kResponse}) {
+    const bool is_flag_expected = kind != MessageKind::kResponse;
+    const Message message = EncodeMessage({.kind = kind}, Packet<Empty>{.is_urgent = true});
+    std::string_view header = message.header.view();
+    EXPECT_EQ(ConsumeStruct<Envelope>(header).value().status_code != 0, is_flag_expected);
+    EXPECT_EQ(DecodeMessage<Empty>(message).value().is_urgent, is_flag_expected);
+  }
+  const Envelope error{.kind = MessageKind::kResponse, .status_code = Envelope::kUrgentFlag};
+  EXPECT_FALSE(error.IsUrgent());
+}
+
 }  // namespace
 }  // namespace cleat

@@ -118,6 +118,44 @@ TEST_F(NetworkThreadTest, MessagesKeepTheirOrderAndChecksumsAcrossMoves) {
   client_.SetHandler(nullptr);
 }
 
+TEST_F(NetworkThreadTest, OnlyAnUrgentMessagePassesEarlierOnes) {
+  const RepeatedStep load = SaturateLoop(server_);
+  const std::vector<std::string> sent_headers = {"first", "second", "urgent", "last"};
+  std::vector<std::string> received_headers = sent_headers;
+  // The order is unchanged until the connection is offloaded.
+  const auto deadline = std::chrono::steady_clock::now() + kTestTimeout;
+  while (received_headers == sent_headers && std::chrono::steady_clock::now() < deadline) {
+    client_.GetThread().RunAndWait([&] {
+      for (const std::string& header : sent_headers) channel_.Send(MakeMessage(header, kKiB));
+    });
+    for (std::string& header : received_headers)
+      header = server_.WaitForMessage().message.header.view();
+  }
+  EXPECT_THAT(received_headers, testing::ElementsAre("urgent", "first", "second", "last"));
+}
+
+TEST_F(NetworkThreadTest, UrgentHandlerMayCloseAConnectionWithUndeliveredMessages) {
+  const RepeatedStep load = SaturateLoop(server_);
+  uint64_t sent_count = 0;
+  // Disconnects once an urgent message has passed its predecessor.
+  server_.SetHandler([balance = 0](Channel& channel, const Message& message) mutable {
+    EXPECT_GE(balance, 0) << "a message was delivered after Disconnect";
+    balance += message.header.view() == "urgent" ? -1 : 1;
+    if (balance < 0) channel.Disconnect();
+    if (balance == 0) channel.Send(MakeMessage("repeat"));
+  });
+  const auto send_pair = [&] {
+    for (const char* header : {"ordinary", "urgent"})
+      sent_count += channel_.Send(MakeMessage(header, kKiB)) ? 1 : 0;
+  };
+  client_.SetHandler([&](Channel&, const Message&) { send_pair(); });
+  client_.GetThread().RunAndWait(send_pair);
+  EXPECT_THAT(server_.WaitForDisconnect(), HasError(StatusCode::kUnavailable, "locally"));
+  EXPECT_EQ(client_.WaitForDisconnect().code(), StatusCode::kUnavailable);
+  client_.SetHandler(nullptr);
+  EXPECT_EQ(server_.CountPendingMessages(), sent_count - 1);
+}
+
 TEST_F(NetworkThreadTest, OnlyLargeBulkWorkLeavesTheHomeLoop) {
   IoThread& home = server_.GetThread();
   for (const uint64_t byte_count : {kKiB, kMiB}) {

@@ -96,6 +96,8 @@ class TestNode final : private MessageReceiver {
     if (handler_) handler_(*channel, message);
   }
 
+  bool IsUrgent(const Message& message) const override { return message.header.view() == "urgent"; }
+
   void HandleDisconnect(Channel&, const Status& reason) override {
     disconnect_reasons_.push_back(reason);
   }
