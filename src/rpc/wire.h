@@ -21,6 +21,7 @@ enum class MessageKind : uint16_t { kNotification = 1, kRequest = 2, kResponse =
 struct Envelope {
   static constexpr uint16_t kUrgentFlag = 1;
 
+  bool IsError() const { return kind == MessageKind::kResponse && status_code != 0; }
   bool IsUrgent() const {
     return kind != MessageKind::kResponse && (status_code & kUrgentFlag) != 0;
   }

@@ -21,7 +21,7 @@ void ProtocolMonitor::ObserveMessage(const NetworkPort& sender, const Message& m
       if (envelope.method_id != kWrite.id && envelope.method_id != kDiscard.id) {
         relayed_writes_.insert({&sender, request.chunk, key});
       }
-    } else if (envelope.status_code == 0) {
+    } else if (!envelope.IsError()) {
       const WriteCall& call = write_calls_.at(envelope.call_id);
       // A relay's answer only repeats the primary's. A primary serves such a request itself.
       if (call.allows_relay && relayed_writes_.contains({&sender, call.chunk, call.key})) return;

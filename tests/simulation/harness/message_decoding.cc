@@ -111,7 +111,7 @@ std::string DescribeMessage(const Message& message) {
     text += fmt::format("{}={} ", envelope.kind == MessageKind::kRequest ? "call" : "response",
                         envelope.call_id % 100000);
   }
-  if (envelope.status_code != 0) {
+  if (envelope.IsError()) {
     return fmt::format("{}{}: {}", text,
                        GetStatusCodeName(static_cast<StatusCode>(envelope.status_code)),
                        message.header.view().substr(sizeof(Envelope)));

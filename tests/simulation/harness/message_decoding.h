@@ -36,7 +36,7 @@ std::optional<Packet<Response>> MatchResponse(const Message& message,
                                               Method<Request, Response> method) {
   const Envelope envelope = GetEnvelope(message);
   if (envelope.method_id != method.id || envelope.kind != MessageKind::kResponse ||
-      envelope.status_code != 0) {
+      envelope.IsError()) {
     return std::nullopt;
   }
   return DecodeMessage<Response>(message);

@@ -156,7 +156,7 @@ TEST_F(OverloadTest, FloodOfVerifyRequestsIsRefused) {
   size_t refusal_count = 0;
   cluster->SetMessageFilter([&](const NetworkPort&, const NetworkPort&, const Message& message) {
     const Envelope envelope = GetEnvelope(message);
-    refusal_count += envelope.method_id == kVerify.id && envelope.status_code != 0 ? 1 : 0;
+    refusal_count += envelope.method_id == kVerify.id && envelope.IsError() ? 1 : 0;
     return MatchMessage(message, kDigest) ? FilterAction::kHold : FilterAction::kDeliver;
   });
   const ChunkId chunk{volume->id, 0};
