@@ -129,7 +129,9 @@ Result<Packet<Empty>> EncodeLostRecord(const Replica& replica,
       replica.GetRecordLog().FindHeader(runs->front().epoch, runs->front().first_seq);
   if (!header) return Status(StatusCode::kNotFound);
   CLEAT_COVER("lost_record_passed_on");
-  return Packet<Empty>{.trailer = Buffer::CopyFrom(ViewBytes(*header))};
+  std::string trailer;
+  AppendRecordHeader(*header, trailer);
+  return Packet<Empty>{.trailer = Buffer::CopyFrom(trailer)};
 }
 
 Response<BeginCopyResponse> ServeBeginCopy(Replica& replica, Seq target_seq) {
