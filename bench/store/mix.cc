@@ -30,6 +30,7 @@ struct MixOptions {
   double write_rate = 6000;
   int duration_s = 10;
   uint64_t seed = 1;
+  int snapshot_interval_s = 0;
 };
 
 std::discrete_distribution<uint64_t> MakeZipfDistribution(uint64_t value_count, double exponent) {
@@ -62,6 +63,7 @@ class MixBenchmark {
     std::discrete_distribution<> kinds{0.5, 0.495, 0.005, 2.0 / 3};
     std::exponential_distribution<> gaps_s(options_.write_rate * 5 / 3);
     uint64_t max_log_bytes = 0;
+    const Task<> snapshots = RotateSnapshots(start_time);
     for (Instant due_time = start_time; due_time < end_time;
          due_time += std::chrono::round<Duration>(gaps_s(random_) * 1s)) {
       const Duration delay = due_time - runtime_.clock.Now();
@@ -88,6 +90,7 @@ class MixBenchmark {
     std::shared_ptr<StoredReplica> replica;
     Seq last_seq = 0;
     uint64_t commit_offset = 0;
+    SnapshotId snapshot_id = 0;
   };
 
   Task<Status> FillStore() {
@@ -105,6 +108,20 @@ class MixBenchmark {
       }
     }
     co_return Status();
+  }
+
+  // In each interval, every volume in turn takes a snapshot and deletes its previous one.
+  Task<> RotateSnapshots(Instant due_time) {
+    for (uint64_t step = 0; options_.snapshot_interval_s > 0; ++step) {
+      co_await Sleep(runtime_.clock, due_time - runtime_.clock.Now());
+      due_time += Duration(options_.snapshot_interval_s * 1s) / kVolumeCount;
+      for (uint64_t index = 0; index < kChunksPerVolume; ++index) {
+        Chunk& chunk = chunks_[step % kVolumeCount * kChunksPerVolume + index];
+        const SnapshotId previous_id = chunk.snapshot_id++;
+        requests_.Add(CommitRecord(
+            chunk, {MakeSnapshotMarker(chunk.id, chunk.snapshot_id, {previous_id, previous_id})}));
+      }
+    }
   }
 
   // The logarithm of the result is uniform.
@@ -145,11 +162,10 @@ class MixBenchmark {
   // Copies and checksums the payload as a connection does: a bulk one in slices.
   Task<> WriteRange(Chunk& chunk, ByteRange range) {
     const bool is_bulk = range.length > kMaxSmallPayloadBytes;
-    Record record{
-        .header = {.chunk = chunk.id, .epoch = 1, .range = range, .type = RecordType::kWrite},
-        .payload = range.length % kBlockBytes == 0 ? Buffer::AllocateAligned(range.length)
-                                                   : Buffer::Allocate(range.length),
-        .work_class = is_bulk ? WorkClass::kReplication : WorkClass::kForeground};
+    Record record{.header = {.chunk = chunk.id, .range = range, .type = RecordType::kWrite},
+                  .payload = range.length % kBlockBytes == 0 ? Buffer::AllocateAligned(range.length)
+                                                             : Buffer::Allocate(range.length),
+                  .work_class = is_bulk ? WorkClass::kReplication : WorkClass::kForeground};
     for (uint64_t offset = 0; offset < range.length; offset += 64 * kKiB) {
       if (is_bulk) co_await runtime_.executor.WaitForSlice(WorkClass::kBacklog);
       const std::string_view part =
@@ -157,6 +173,12 @@ class MixBenchmark {
       std::ranges::copy(part, record.payload.data() + offset);
       ComputeBlockCrcs(part, record.block_crcs);
     }
+    co_await CommitRecord(chunk, std::move(record));
+  }
+
+  Task<> CommitRecord(Chunk& chunk, Record record) {
+    record.header.epoch = 1;
+    record.header.snapshot_id = chunk.snapshot_id;
     const Seq seq = record.header.seq = ++chunk.last_seq;
     StoredReplica& replica = *chunk.replica;
     const Task<Status> append = replica.GetRecordLog().Append(std::move(record));
@@ -205,6 +227,8 @@ Status RunProgram(CLI::App& app, int argc, char** argv) {
   app.add_option("--duration-s", options.duration_s)->check(CLI::Range(1, 3600));
   app.add_option("--disk-latency-us", disk_latency_us, "Injected")->check(CLI::Range(0, 1'000'000));
   app.add_option("--seed", options.seed);
+  app.add_option("--snapshot-interval-s", options.snapshot_interval_s,
+                 "For each volume; 0 takes none");
   app.parse(argc, argv);
   CLEAT_ASSIGN_OR_RETURN(const auto thread,
                          IoThread::Start("store", {.disk_latency = disk_latency_us * 1us}));
