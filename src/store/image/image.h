@@ -157,12 +157,13 @@ class Image {
   void SetMaxSeq(Seq seq) { max_seq_ = seq; }
   // Makes the summary and all earlier writes durable, and returns the checksum for LoadSummary.
   Task<Result<uint32_t>> StoreSummary(uint32_t slot_index);
-  // `update_count` includes the updates that were interrupted after the summary was stored.
+  // `update_count` includes the updates that were interrupted after the summary was stored. After a
+  // failure, every block counts as damaged.
   Task<Status> LoadSummary(uint32_t slot_index, uint32_t crc, uint64_t update_count);
   // The layer below has the same contents in these spans, of which `data_bytes` are allocated here.
   Task<> UnmapSpans(ByteRange range, uint64_t data_bytes);
-  // Call once the unmapping is durable.
-  Task<Status> FreeSpans(ByteRange range);
+  // Punches out both slots of blocks that no read will reach, even after a crash.
+  Task<Status> FreeBlocks(ByteRange range);
 
   // No read or update is in progress.
   Task<Status> RemoveFile();

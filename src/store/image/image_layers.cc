@@ -17,7 +17,6 @@ Task<Status> ReserveSummarySlots(File& file) {
 Task<Result<VerifiedBytes>> Image::ReadFromLayer(ByteRange range, LayerNumber max_number) {
   const OperationBarrier::Token token = stack_.GetReaders().BeginOperation();
   Image* const owner = stack_.FindPageOwner(range.offset / kTablePageSpanBytes, max_number);
-  // The layer's summary was lost, and the replica is retired.
   if (owner == nullptr) co_return VerifiedBytes{AllocateZeros(range.length), {range}};
   co_return co_await owner->ReadWithinPage(range);
 }
@@ -95,6 +94,10 @@ Task<Result<uint32_t>> Image::StoreSummary(uint32_t slot_index) {
   std::ranges::copy(encoded, std::ranges::copy(ViewBytes(length), bytes.data()).out);
   const auto file = co_await OpenFile(OpenMode::kExisting);
   if (!file.ok()) co_return Status(StatusCode::kUnavailable, "{}", file.status());
+  // The write would restore the size of a truncated file, and so hide the truncation.
+  if (const Status status = co_await CheckFile(); !status.ok()) {
+    co_return Status(StatusCode::kUnavailable, "{}", status);
+  }
   if (number_ == 0) CLEAT_CO_RETURN_IF_ERROR(co_await ReserveSummarySlots(**file));
   CLEAT_CO_RETURN_IF_ERROR(co_await (*file)->Write(GetSummaryOffset(slot_index), {bytes},
                                                    Durability::kUnsyncedMetadata));
@@ -105,6 +108,8 @@ Task<Result<uint32_t>> Image::StoreSummary(uint32_t slot_index) {
 }
 
 Task<Status> Image::LoadSummary(uint32_t slot_index, uint32_t crc, uint64_t update_count) {
+  summary_.mapped_pages.assign(kTablePageCount / 64, UINT64_MAX);
+  summary_.page_generations.resize(kTablePageCount);
   const uint64_t file_offset = GetSummaryOffset(slot_index);
   CLEAT_CO_ASSIGN_OR_RETURN(Buffer bytes, co_await ReadFile({file_offset, kBlockBytes}));
   std::string_view first_block = bytes.view();
@@ -119,7 +124,6 @@ Task<Status> Image::LoadSummary(uint32_t slot_index, uint32_t crc, uint64_t upda
   if (!summary) co_return Status(StatusCode::kCorruptData, "{} has a damaged summary", file_name_);
   summary_ = *std::move(summary);
   summary_.update_count = update_count;
-  stack_.AddFrozenPages(*this);
   co_return Status();
 }
 
@@ -137,7 +141,7 @@ Task<> Image::UnmapSpans(ByteRange range, uint64_t data_bytes) {
   hidden_range_ = {};
 }
 
-Task<Status> Image::FreeSpans(ByteRange range) {
+Task<Status> Image::FreeBlocks(ByteRange range) {
   CLEAT_CO_ASSIGN_OR_RETURN(const auto file, co_await OpenFile(OpenMode::kExisting));
   for (const BlockState slot : {BlockState::kPrimarySlot, BlockState::kAlternateSlot}) {
     DiskScheduler::Permit permit = co_await context_.scheduler.Acquire({WorkClass::kRepair}, 0);

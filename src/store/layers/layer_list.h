@@ -21,7 +21,9 @@ struct Layer {
   uint64_t update_count = 0;
   uint32_t summary_crc = 0;
   uint32_t summary_slot_index = 0;
-  bool is_updating = false;  // As ReplicaMetadata::is_updating_image.
+  // As ReplicaMetadata::is_updating_image. It stays set between the steps of a merge into the
+  // layer.
+  bool is_updating = false;
 };
 
 // What a replica's metadata holds of its snapshots.

@@ -23,6 +23,14 @@ bool HasDeletedLayer(const LayerList& layers) {
   return std::ranges::any_of(layers.frozen, &Layer::IsDeleted);
 }
 
+// An unfinished merge comes first: the blocks that its upper layer hides may be torn or freed.
+auto SelectDeletedLayer(const std::vector<Layer>& layers) {
+  const auto unfinished = std::ranges::find_if(layers, [&](const Layer& layer) {
+    return layer.IsDeleted() && layer.is_updating && &layer != &layers.back();
+  });
+  return unfinished != layers.end() ? unfinished : std::ranges::find_if(layers, &Layer::IsDeleted);
+}
+
 // A damaged block keeps its intact bytes and its expected checksum.
 Task<Status> MoveBlocks(Image& source, ImageUpdate& update, ByteRange range, Seq seq) {
   CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes blocks, co_await source.Read(range));
@@ -98,7 +106,7 @@ Task<Status> LayerMerger::RunMerges() {
 Task<Status> LayerMerger::RunNextStep() {
   const Semaphore::Permit lock = co_await writer_.AcquireLock();
   CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
-  const auto deleted = std::ranges::find_if(layers_.frozen, &Layer::IsDeleted);
+  const auto deleted = SelectDeletedLayer(layers_.frozen);
   if (deleted == layers_.frozen.end()) co_return Status();
   Image& lower = image_.GetStack().GetImage(deleted->number);
   if (!lower.HasContents()) {
@@ -113,7 +121,7 @@ Task<Status> LayerMerger::RunNextStep() {
     failed_span_count_ = 0;
     co_return status;
   }
-  // On a full disk, another span may need no space, and free what this one lacks.
+  // On a full disk, another span may free the space that this one lacks.
   max_span_count_ = 1;
   if (++failed_span_count_ < std::min<uint64_t>(span_count, kItemsPerSlice)) co_return Status();
   failed_span_count_ = 0;
@@ -165,21 +173,30 @@ Task<Result<LayerMerger::Step>> LayerMerger::PlanStep(Image& upper) {
 Task<Status> LayerMerger::MoveNextSpans(Image& lower, Image& upper) {
   CLEAT_CO_ASSIGN_OR_RETURN(const Step step, co_await PlanStep(upper));
   const auto write = [&](ImageUpdate& update) { return MoveRuns(upper, step.runs, update); };
-  CLEAT_CO_RETURN_IF_ERROR(
-      co_await writer_.UpdateLayer(lower, step.spans, /*replaces_blocks=*/false, write));
+  Status status = co_await writer_.UpdateLayer(lower, step.spans, /*replaces_blocks=*/false, write);
+  layers_.GetLayer(lower.GetNumber()).is_updating = true;
+  if (status.code() == StatusCode::kNoSpace) {
+    // This frees as much as the step would have, and needs no space.
+    CLEAT_COVER("store_freed_hidden_blocks");
+    for (const BlockRun& run : step.runs) {
+      CLEAT_CO_RETURN_IF_ERROR(co_await lower.FreeBlocks(run.range));
+    }
+  }
+  CLEAT_CO_RETURN_IF_ERROR(status);
   co_await upper.UnmapSpans(step.range, step.data_bytes);
   if (!upper.HasContents()) {
     CLEAT_COVER("store_merged_layer");
     next_offset_ = 0;
-    image_.SetLayerCut(layers_.GetLayer(lower.GetNumber()),
-                       layers_.GetLayer(upper.GetNumber()).cut);
+    Layer& merged = layers_.GetLayer(lower.GetNumber());
+    merged.is_updating = false;
+    image_.SetLayerCut(merged, layers_.GetLayer(upper.GetNumber()).cut);
     co_return co_await SaveAndRemoveFile(writer_.RemoveLayer(upper.GetNumber()));
   }
   // After a failure the stored summary still maps the spans, so their blocks must stay.
-  const Status status = co_await writer_.StoreSummary(upper);
+  status = co_await writer_.StoreSummary(upper);
   CLEAT_CO_RETURN_IF_ERROR(co_await metadata_.SaveNext(/*is_requested=*/false));
   CLEAT_CO_RETURN_IF_ERROR(status);
-  co_return co_await upper.FreeSpans(step.range);
+  co_return co_await upper.FreeBlocks(step.range);
 }
 
 Task<Status> LayerMerger::SaveAndRemoveFile(std::shared_ptr<Image> image) {

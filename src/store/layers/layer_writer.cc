@@ -20,13 +20,16 @@ LayerWriter::LayerWriter(const ReplicaParts& parts, SlotReclaimer& reclaimer)
       layers_(metadata_.GetNext().layers) {}
 
 Task<Status> LayerWriter::RecoverLayers() {
+  Status failure;
   for (const Layer& layer : layers_.frozen) {
     if (layer.update_count == 0) continue;
     Image& image = image_.GetStack().GetImage(layer.number);
-    CLEAT_CO_RETURN_IF_ERROR(co_await image.LoadSummary(layer.summary_slot_index, layer.summary_crc,
-                                                        layer.update_count));
+    const Status status =
+        co_await image.LoadSummary(layer.summary_slot_index, layer.summary_crc, layer.update_count);
+    image_.GetStack().AddFrozenPages(image);
+    if (failure.ok()) failure = status;
   }
-  co_return Status();
+  co_return failure;
 }
 
 bool LayerWriter::MarkDeletedLayers(const SnapshotTable& snapshots) {

@@ -80,10 +80,12 @@ Task<Status> LocalReplica::RecoverImages() {
 Task<> LocalReplica::CheckImageFile() {
   if (state_.is_damaged) co_return spiller_.ScheduleSpill();
   // Successive calls rotate through the layers.
+  constexpr size_t kMaxCheckedImages = 16;
   const std::vector<std::shared_ptr<Image>>& images = image_.GetStack().GetImages();
   std::vector<std::shared_ptr<Image>> checked_images(1, images.back());
-  if (images.size() > 1)
+  while (checked_images.size() < std::min(images.size(), kMaxCheckedImages)) {
     checked_images.push_back(images[++file_check_count_ % (images.size() - 1)]);
+  }
   for (const std::shared_ptr<Image>& image : checked_images) {
     const Status status = co_await image->CheckFile();
     if (!status.ok() && !metadata_.IsDeleted()) damage_.MarkImageUnusable(status);

@@ -1,0 +1,234 @@
+#include <algorithm>
+
+#include "store/image/block_table.h"
+#include "unit/store/test_store.h"
+
+namespace cleat {
+namespace {
+
+class LayerTest : public StoreFixture {
+ protected:
+  LayerTest()
+      : StoreFixture({.log_bytes = 16 * kMiB, .cache_bytes = 4 * kMiB, .max_open_image_count = 8}) {
+  }
+
+  SnapshotId TakeSnapshot() {
+    CommitMarker(++last_id_, {});
+    return last_id_;
+  }
+  void DeleteSnapshot(SnapshotId id) { CommitMarker(last_id_, {id, id}); }
+
+  std::string ReadSnapshot(SnapshotId id, ByteRange range) {
+    const auto bytes = Await(replica_->GetSnapshotReader().Read(id, range, WorkClass::kForeground));
+    return bytes.ok() ? std::string(bytes->view()) : std::string(bytes.status().message());
+  }
+
+  std::string ListChanges(SnapshotId id, SnapshotId base_id) {
+    const auto changes = Await(replica_->GetSnapshotReader().ListChanges(id, base_id, kWholeChunk));
+    std::string text;
+    for (const auto& [range, has_data] : changes->runs) {
+      text += fmt::format("{} {}+{};", has_data ? "data" : "hole", range.offset / kBlockBytes,
+                          range.length / kBlockBytes);
+    }
+    return text;
+  }
+
+  void CopyTo(StoredReplica& target) {
+    BlockTransfer& transfer = target.GetBlockTransfer();
+    const ReplicaState& state = target.GetState();
+    EXPECT_OK(Await(transfer.BeginCopy(*Await(replica_->GetCheckpointer().CheckpointNow()))));
+    while (state.copy && !HasFailure()) {
+      EXPECT_OK(Await(transfer.WriteImage(*Await(replica_->GetBlockTransfer().ReadImage(
+          kWholeChunk, state.copied_seq, 8 * kMiB, DamagePolicy::kFail, 0, state.frozen_id)))));
+      EXPECT_OK(Await(transfer.FinishCopy()));
+    }
+  }
+
+  void FillDisk() {
+    store_.GetDrive().GetOptions().capacity_bytes = store_.GetDrive().GetUsedBytes();
+  }
+
+  const std::string old_bytes_ = MakeBytes(1, kMiB);
+  const std::string new_bytes_ = MakeBytes(2, kMiB);
+
+ private:
+  void CommitMarker(SnapshotId id, SnapshotIdRange deleted) {
+    Record marker{MakeSnapshotMarker(kChunk, id, deleted)};
+    marker.header.epoch = 1;
+    marker.header.seq = ++last_seq_;
+    EXPECT_OK(Await(replica_->GetRecordLog().Append(marker)));
+    replica_->GetCheckpointer().SetStableSeq(last_seq_);
+  }
+
+  SnapshotId last_id_ = 0;
+};
+
+TEST_F(LayerTest, SnapshotsOfUnchangedChunkShareOneFile) {
+  Write(0, old_bytes_);
+  for (int count = 0; count < 10; ++count) TakeSnapshot();
+  RunCheckpoint();
+  Restart();
+  EXPECT_EQ(store_.CountImageFiles(), 1);
+  for (const SnapshotId id : {1, 10}) EXPECT_TRUE(ReadSnapshot(id, {0, kMiB}) == old_bytes_);
+  EXPECT_EQ(ReadSnapshot(11, {0, 1}), "chunk 7.0 has not checkpointed snapshot 11 yet");
+}
+
+TEST_F(LayerTest, ReadBehind256SnapshotsTakesThreeDiskReads) {
+  Write(0, old_bytes_);
+  for (uint64_t index = 1; index <= 256; ++index) {
+    TakeSnapshot();
+    Write(index * kBlockBytes, new_bytes_.substr(0, kBlockBytes));
+  }
+  RunCheckpoint();
+  Restart();
+  ASSERT_EQ(store_.CountImageFiles(), 257);
+  size_t read_count = 0;
+  store_.GetDrive().SetFilter([&](const DiskOperation& operation) {
+    read_count += operation.type == DiskOperationType::kRead ? 1 : 0;
+    return false;
+  });
+  EXPECT_TRUE(Read({0, kBlockBytes}) == old_bytes_.substr(0, kBlockBytes));
+  EXPECT_EQ(read_count, 3);
+}
+
+TEST_F(LayerTest, ListsOnlyChangedBlocksAndHoles) {
+  Write(0, old_bytes_);
+  TakeSnapshot();
+  Write(kBlockBytes + 1, "partial");
+  TakeSnapshot();
+  Discard({8 * kBlockBytes, 4 * kBlockBytes});
+  TakeSnapshot();
+  EXPECT_EQ(ListChanges(3, 0), "data 0+8;data 12+244;");
+  EXPECT_EQ(ListChanges(3, 2), "hole 8+4;");
+  EXPECT_EQ(ListChanges(3, 1), "data 1+1;hole 8+4;");
+  DeleteSnapshot(2);
+  RunUntilIdle();
+  EXPECT_EQ(ReadSnapshot(2, {0, 1}), "chunk 7.0 has no snapshot 2");
+  EXPECT_EQ(ListChanges(3, 1), "data 1+1;hole 8+4;");
+}
+
+TEST_F(LayerTest, CopyStoresEachVersionOfBlockOnce) {
+  Write(0, old_bytes_);
+  for (uint64_t index = 0; index < 8; ++index) {
+    TakeSnapshot();
+    Write(5 * index * kBlockBytes, "changed");
+  }
+  TestStore target_store(simulation_, store_.GetOptions());
+  const std::shared_ptr<StoredReplica> target = target_store.StartReplica(kChunk);
+  CopyTo(*target);
+  EXPECT_EQ(target->GetState().allocated_bytes, kMiB + 8 * kBlockBytes);
+  EXPECT_EQ(target->GetSnapshotReader().ListSnapshots().size(), 8);
+}
+
+TEST_F(LayerTest, DeletionFreesFullDiskForStalledCheckpoint) {
+  Write(kGiB, old_bytes_);
+  const SnapshotId id = TakeSnapshot();
+  // A failed merge of the first span must not keep the space that the second has freed.
+  Write(0, new_bytes_);
+  Write(kGiB, new_bytes_);
+  RunCheckpoint();
+  FillDisk();
+  Write(2 * kGiB, new_bytes_.substr(0, kMiB / 2));
+  simulation_.RunFor(5s);
+  ASSERT_LT(replica_->GetState().checkpoint_seq, last_seq_);
+  DeleteSnapshot(id);
+  simulation_.RunFor(30s);
+  EXPECT_EQ(replica_->GetState().checkpoint_seq, last_seq_);
+  Restart();
+  store_.GetDrive().GetOptions().capacity_bytes += kMiB;
+  simulation_.RunFor(30s);
+  EXPECT_EQ(replica_->GetState().allocated_bytes, 5 * kMiB / 2);
+  for (const uint64_t offset : {0 * kGiB, kGiB}) EXPECT_TRUE(Read({offset, kMiB}) == new_bytes_);
+}
+
+TEST_F(LayerTest, DeletionFreesFullDiskIfEverySpanHasNewBlocks) {
+  Write(kMiB, old_bytes_);
+  const SnapshotId id = TakeSnapshot();
+  Write(kMiB / 2, new_bytes_.substr(0, kMiB / 2) + new_bytes_);
+  RunCheckpoint();
+  FillDisk();
+  DeleteSnapshot(id);
+  SimulatedDrive& drive = store_.GetDrive();
+  uint64_t& capacity_bytes = drive.GetOptions().capacity_bytes;
+  EXPECT_TRUE(
+      simulation_.RunUntil([&] { return drive.GetUsedBytes() + kMiB <= capacity_bytes; }, 30s));
+  capacity_bytes += kMiB;
+  simulation_.RunFor(30s);
+  EXPECT_EQ(store_.CountImageFiles(), 1);
+  EXPECT_EQ(replica_->GetState().allocated_bytes, 3 * kMiB / 2);
+  EXPECT_TRUE(Read({kMiB, kMiB}) == new_bytes_);
+}
+
+TEST_F(LayerTest, DamageInSnapshotStaysKnownUntilItsLayerIsRepaired) {
+  Write(0, old_bytes_);
+  RunCheckpoint();
+  const std::string file_name = store_.GetImageFileName();
+  const SnapshotId first_id = TakeSnapshot();
+  Write(kBlockBytes, "second");
+  const SnapshotId second_id = TakeSnapshot();
+  Write(0, new_bytes_);
+  TestStore source_store(simulation_, store_.GetOptions());
+  const std::shared_ptr<StoredReplica> source = source_store.StartReplica(kChunk);
+  CopyTo(*source);
+  store_.GetDrive().CorruptByte(file_name, GetFileOffset(0, BlockState::kPrimarySlot));
+  EXPECT_EQ(ReadSnapshot(second_id, {0, 1}), "chunk 7.0 is damaged at offset 0");
+  const auto has_damage_after_digest = [&] {
+    EXPECT_OK(Await(replica_->GetReader().ComputeDigest(kWholeChunk, last_seq_, 8 * kMiB)));
+    return !replica_->GetState().damage.IsEmpty();
+  };
+  EXPECT_TRUE(has_damage_after_digest());
+  const auto repair_from = [&](SnapshotId frozen_id) {
+    return Await(replica_->GetBlockTransfer().RepairSnapshot(
+        second_id, *Await(source->GetBlockTransfer().ReadImage(
+                       {0, kMiB}, std::nullopt, kMiB, DamagePolicy::kFail, 0, frozen_id))));
+  };
+  EXPECT_EQ(repair_from(second_id).code(), StatusCode::kNotFound);  // Those blocks are the head's.
+  EXPECT_OK(repair_from(first_id));
+  EXPECT_FALSE(has_damage_after_digest());
+  Restart();
+  EXPECT_TRUE(ReadSnapshot(first_id, {0, kMiB}) == old_bytes_);
+}
+
+TEST_F(LayerTest, MergeDoesNotUncoverOldBlockUnderDamagedOne) {
+  Write(0, old_bytes_);
+  const SnapshotId id = TakeSnapshot();
+  Write(0, new_bytes_);
+  RunCheckpoint();
+  const std::string head_name = store_.GetImageFileName();
+  ASSERT_TRUE(head_name.ends_with(".1.image"));
+  store_.GetDrive().CorruptByte(head_name, GetFileOffset(0, BlockState::kPrimarySlot));
+  DeleteSnapshot(id);
+  RunUntilIdle();
+  EXPECT_EQ(store_.CountImageFiles(), 1);
+  EXPECT_EQ(Await(replica_->GetReader().Read({0, 1})).status().code(), StatusCode::kCorruptData);
+  EXPECT_TRUE(Read({kBlockBytes, kMiB - kBlockBytes}) == new_bytes_.substr(kBlockBytes));
+}
+
+TEST_F(LayerTest, ReplicaIsLostWithLayerOrItsSummary) {
+  Write(0, old_bytes_);
+  TakeSnapshot();
+  RunCheckpoint();
+  const std::string file_name = store_.GetImageFileName();
+  for (const bool is_missing : {false, true}) {
+    store_.GetDrive().CorruptByte(file_name, GetSummaryOffset(0) + 8);
+    if (is_missing) store_.GetDrive().DeleteFiles(file_name);
+    Restart();
+    EXPECT_TRUE(replica_->GetState().is_damaged);
+    EXPECT_FALSE(Await(replica_->GetReader().Read({0, 1})).ok());
+  }
+}
+
+TEST_F(LayerTest, DeletionOfReplicaRemovesEveryLayer) {
+  for (int count = 0; count < 3; ++count) {
+    Write(0, old_bytes_);
+    TakeSnapshot();
+  }
+  DeleteSnapshot(1);
+  RunCheckpoint();
+  EXPECT_OK(Await(store_->DeleteReplica(kChunk)));
+  RunUntilIdle();
+  EXPECT_EQ(store_.CountImageFiles(), 0);
+}
+
+}  // namespace
+}  // namespace cleat
