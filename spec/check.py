@@ -45,6 +45,7 @@ def configure_replication(name: str, parameters: str, is_large: bool = False) ->
 REQUESTS = Configuration("requests", "requests.pml")
 TAKEOVER = Configuration("takeover", "takeover.pml")
 ROLLBACK = Configuration("rollback", "rollback.pml")
+SNAPSHOT = Configuration("snapshot", "snapshot.pml")
 FAILOVER = configure_replication("failover", "EPOCH_COUNT=3 SEQ_COUNT=2")
 MEMBERSHIP = configure_replication(
     "membership", "EPOCH_COUNT=3 SEQ_COUNT=1 MEMBERSHIP=1 BLOCK_COPY=0"
@@ -72,6 +73,7 @@ CONFIGURATIONS = [
     REQUESTS,
     TAKEOVER,
     ROLLBACK,
+    SNAPSHOT,
     configure_replication("large_failover", "EPOCH_COUNT=4 SEQ_COUNT=2", is_large=True),
     configure_replication("large_floors", "EPOCH_COUNT=4 SEQ_COUNT=2 FLOORS=1", is_large=True),
     configure_replication(
@@ -135,6 +137,10 @@ MUTATIONS = {
     "WATCHER_TIMEOUT": TAKEOVER,
     "SUCCESSOR_TIMEOUT": TAKEOVER,
     "RELEASE_OF_ANY_EPOCH": TAKEOVER,
+    "ONLY_MARKERS_CUT": SNAPSHOT,
+    "ACCEPT_STALE_ID": SNAPSHOT,
+    "FENCE_IGNORES_ID": SNAPSHOT,
+    "REPORT_BEFORE_STABLE": SNAPSHOT,
     "MERGE_WITHOUT_WITNESS": ROLLBACK,
     "WITNESS_IGNORES_EPOCH": ROLLBACK,
     "LATE_ACKNOWLEDGMENT": ROLLBACK,

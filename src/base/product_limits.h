@@ -11,6 +11,7 @@ inline constexpr uint64_t kMinVolumeBytes = 10 * kGiB;
 inline constexpr uint64_t kMaxVolumeBytes = 40 * kTiB;
 inline constexpr size_t kReplicaCount = 3;
 inline constexpr size_t kQuorumSize = 2;
+inline constexpr int kMaxSnapshotsPerVolume = 256;
 
 // Largest read or write. A discard may cover a whole chunk.
 inline constexpr uint64_t kMaxRequestBytes = 32 * kMiB;

@@ -209,6 +209,9 @@ class ShardControl {
   virtual void SetDiskStalled(bool is_stalled) = 0;
   virtual ShardReport BuildReport() = 0;
   virtual ShardMetrics CollectMetrics() const = 0;
+  // See Sequencer::MarkSnapshots. Returns null unless this shard serves `epoch` of the chunk.
+  virtual const SnapshotTable* MarkSnapshots(ChunkId chunk, Epoch epoch,
+                                             const SnapshotTable& target) = 0;
 };
 
 }  // namespace cleat

@@ -29,6 +29,10 @@ void PrintPlan(const GlobalOptions& global, const proto::ForcedRecoveryPlan& pla
     rows.push_back({fmt::to_string(chunk.index()), fmt::to_string(chunk.index() * kChunkBytes),
                     DescribeSources(chunk)});
   }
+  for (const std::string& name : plan.lost_snapshots()) {
+    rows.push_back(
+        {fmt::format("The recovery deletes snapshot {}: a source may lack its writes", name)});
+  }
   if (is_forced) rows.push_back({"These chunks are being rebuilt from their most recent replicas"});
   ReportJson report = ConvertToJson(plan);
   report["forced"] = is_forced;

@@ -120,6 +120,9 @@ void ChunkWriter::SendCandidates() {
 
 void ChunkWriter::HandleAnswer(Entry& entry, const Status& status) {
   if (!status.ok() && !router_.GetFailure().ok()) return;  // The owner fails every write.
+  if (!status.ok() && router_.AdoptSnapshotId(status)) {
+    return router_.StartUnthrottledCall(entry, chunk_.index, entry.write.GetShape());
+  }
   if (status.ok() && !entry.write.payload.empty() && !entry.may_use_reserve) {
     volume_needs_reserve_ = needs_reserve_ = false;
   }
@@ -190,13 +193,15 @@ Task<Status> ChunkWriter::CallPrimary(Entry& entry, bool may_use_reserve) {
 }
 
 Status ChunkWriter::Entry::SendAttempt(Rpc& rpc, const std::shared_ptr<Channel>& channel) {
-  absl::InlinedVector<RequestId, 2> depends_on;
+  absl::InlinedVector<uint64_t, 3> trailer;
   for (const WriteIndex dependency_index : dependencies) {
     if (const Entry* dependency = owner.FindEntry(dependency_index)) {
-      depends_on.push_back(dependency->wire_id);
+      trailer.push_back(dependency->wire_id);
     }
   }
-  if (CLEAT_MUTATION("ignore_depends_on")) depends_on.clear();
+  if (CLEAT_MUTATION("ignore_depends_on")) trailer.clear();
+  const SnapshotId snapshot_id = owner.router_.GetSnapshotId();
+  if (snapshot_id != 0) trailer.insert(trailer.begin(), snapshot_id);
   const auto write_method = may_use_reserve ? kWriteFromReserve : kWrite;
   return Start(rpc, channel, write.payload.empty() ? kDiscard : write_method,
                {.body = {.chunk = owner.chunk_,
@@ -204,9 +209,10 @@ Status ChunkWriter::Entry::SendAttempt(Rpc& rpc, const std::shared_ptr<Channel>&
                          .writer_epoch = owner.writer_epoch_,
                          .request_id = wire_id,
                          .completed_below = owner.entries_.front()->wire_id,
-                         .payload_crc = write.payload_crc},
+                         .payload_crc = write.payload_crc,
+                         .has_snapshot_id = snapshot_id != 0},
                 .payload = write.payload,
-                .trailer = Buffer::CopyFrom(ViewArrayBytes<RequestId>(depends_on)),
+                .trailer = Buffer::CopyFrom(ViewArrayBytes<uint64_t>(trailer)),
                 .is_urgent = write.is_serial});
 }
 

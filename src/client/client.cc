@@ -7,7 +7,7 @@
 
 #include "base/test_hooks.h"
 #include "client/cluster_connections.h"
-#include "client/remote_volume.h"
+#include "client/remote_snapshot.h"
 #include "rpc/controller_client.h"
 
 namespace cleat {
@@ -47,6 +47,7 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolumeOnce(std::string name, A
   request.set_obeys_size_check(true);
   proto::ReportUseRequest use;
   use.mutable_user()->set_handle_id(handle_id);
+  use.mutable_user()->set_supports_snapshots(true);
   use.mutable_user()->set_description(
       fmt::format("a {} in {}", request.as_writer() ? "writer" : "reader", description_));
   *request.mutable_user() = use.user();
@@ -61,6 +62,9 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolumeOnce(std::string name, A
   use.set_volume_id(routes.volume_id());
   use.set_cluster_id(routes.cluster_id());
   if (mode == AccessMode::kWriter) use.set_writer_epoch(routes.writer_epoch());
+  if (routes.has_snapshot()) {
+    co_return std::make_unique<RemoteSnapshot>(*connections_, routes, std::move(use));
+  }
   auto volume = std::make_unique<RemoteVolume>(*connections_, routes, std::move(use));
   if (mode == AccessMode::kReader) co_return std::move(volume);
   CLEAT_CO_RETURN_IF_ERROR(co_await volume->FenceEarlierWriters(
@@ -79,6 +83,10 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolumeOnce(std::string name, A
   const bool has_predecessor = routes.writer_epoch() > 1;
   if (has_predecessor) co_await Sleep(connections_->GetClock(), kCacheLeaseDuration);
   co_return std::move(volume);
+}
+
+ControllerClient& Client::GetControllers() {
+  return connections_->GetRouteSource().GetControllerClient();
 }
 
 Task<> Client::WaitForCloseReports() {

@@ -10,6 +10,7 @@
 namespace cleat {
 
 class ClusterConnections;
+class ControllerClient;
 
 enum class AccessMode : uint8_t { kReader, kWriter };
 
@@ -25,10 +26,12 @@ class Client {
   Client(const Client&) = delete;
   ~Client();
 
-  // As a writer, completes once every chunk refuses all earlier writers (W7).
-  // The Task must not outlive this object.
+  // As a writer, completes once every chunk refuses all earlier writers (W7). A reader may name
+  // VOLUME@SNAPSHOT. The Task must not outlive this object.
   Task<Result<std::unique_ptr<Volume>>> OpenVolume(std::string name, AccessMode mode,
                                                    Duration timeout = kDefaultRequestTimeout);
+  // For snapshot_requests.h.
+  ControllerClient& GetControllers();
   // For a gateway with clients of its own. Fails with kPermissionDenied if the credential is
   // revoked.
   Task<Status> CheckCredential(VolumeId volume, uint64_t credential_id, Duration timeout);

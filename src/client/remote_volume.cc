@@ -27,10 +27,19 @@ Task<Status> RemoteVolume::FenceChunks(uint64_t open_token) {
 }
 
 Task<Status> RemoteVolume::FenceChunk(uint64_t chunk_index, uint64_t open_token) {
-  AwaitedPrimaryCall call(router_, chunk_index, kFence,
-                          {.body = {{GetId(), chunk_index}, writer_epoch_},
-                           .trailer = Buffer::CopyFrom(ViewBytes(open_token))});
-  co_return co_await call.CallPrimaryUnthrottled();
+  for (;;) {
+    const std::array trailer{open_token, router_.GetSnapshotId()};
+    AwaitedPrimaryCall call(router_, chunk_index, kFence,
+                            {.body = {{GetId(), chunk_index}, writer_epoch_},
+                             .trailer = Buffer::CopyFrom(ViewBytes(trailer))});
+    const Status status = co_await call.CallPrimaryUnthrottled();
+    if (!router_.AdoptSnapshotId(status)) co_return status;
+  }
+}
+
+Status RemoteVolume::TranslateReadStatus(Status status) const {
+  if (router_.GetReadSnapshotId() == 0 || status.code() != StatusCode::kOutOfRange) return status;
+  return {StatusCode::kNotFound, "{}", status.message()};
 }
 
 // An open that has returned has fenced every chunk, so one suffices.
@@ -62,6 +71,7 @@ Task<Result<Buffer>> RemoteVolume::ReadAnyRange(ByteRange range, Duration timeou
 
 Task<Result<Buffer>> RemoteVolume::ReadParts(ByteRange range) {
   if (!range.FitsWithin(GetSizeBytes())) {
+    if (router_.GetReadSnapshotId() != 0) co_return MakeOutOfRangeError(range, GetSizeBytes());
     CLEAT_CO_RETURN_IF_ERROR(co_await router_.RefreshSizeAndCheck(range, kNoTimeout));
   }
   absl::InlinedVector<Task<Result<Buffer>>, 2> reads;
@@ -82,15 +92,17 @@ Task<Result<Buffer>> RemoteVolume::ReadParts(ByteRange range) {
 
 Task<Result<Buffer>> RemoteVolume::ReadPart(ByteRange range, Duration timeout) {
   const ChunkPart part{range.offset / kChunkBytes, {range.offset % kChunkBytes, range.length}};
-  const ReadRequest request{{GetId(), part.chunk_index}, part.range};
+  const ReadRequest request{{GetId(), part.chunk_index}, part.range, router_.GetReadSnapshotId()};
   const Instant deadline = timeout < kNoTimeout ? router_.GetClock().Now() + timeout : Instant();
   // A response that fails its checksum may have been damaged after the primary verified it.
   for (int attempt = 0; attempt < kMaxFailedAttempts; ++attempt) {
-    AwaitedPrimaryCall call(router_, part.chunk_index, kRead, {request});
+    AwaitedPrimaryCall call(router_, part.chunk_index,
+                            request.snapshot_id == 0 ? kRead : kReadSnapshot, {request});
     const auto abort_call = [&] { call.AbortCall(router_.MakeTimeoutError(range, timeout)); };
     TimeoutQueue::Timeout timer(router_.GetTimeouts());
     if (timeout < kNoTimeout) timer.Start(deadline, [&abort_call] { abort_call(); });
-    CLEAT_CO_RETURN_IF_ERROR(co_await call.CallPrimary({range.length, /*is_read=*/true}));
+    CLEAT_CO_RETURN_IF_ERROR(
+        TranslateReadStatus(co_await call.CallPrimary({range.length, /*is_read=*/true})));
     Buffer payload = call.TakePayload();
     const std::string_view data = payload.view();
     uint32_t crc = 0;

@@ -11,7 +11,7 @@
 namespace cleat {
 
 // The Volume that Client::OpenVolume returns.
-class RemoteVolume final : public Volume {
+class RemoteVolume : public Volume {
  public:
   // `identity` is as for VolumeUse. Its writer epoch is zero for a reader.
   RemoteVolume(ClusterConnections& cluster, const proto::VolumeRoutes& routes,
@@ -56,6 +56,11 @@ class RemoteVolume final : public Volume {
     return reader_states_.PublishState(std::move(state));
   }
   Task<Result<ReaderStateList>> ListReaderStates() override { return reader_states_.ListStates(); }
+
+ protected:
+  Router& GetRouter() { return router_; }
+  // Returns the caller's status for that of a chunk's answer to a read.
+  Status TranslateReadStatus(Status status) const;
 
  private:
   Task<Status> FenceChunks(uint64_t open_token);

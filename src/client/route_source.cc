@@ -29,7 +29,11 @@ struct RouteSource::LeaderCall {
 
 RouteSource::RouteSource(Runtime& runtime, Rpc& rpc, const std::vector<std::string>& addresses,
                          uint64_t cluster_id)
-    : clock_(runtime.clock), rpc_(rpc), addresses_(addresses), configured_cluster_id_(cluster_id) {
+    : runtime_(runtime),
+      clock_(runtime.clock),
+      rpc_(rpc),
+      addresses_(addresses),
+      configured_cluster_id_(cluster_id) {
   CLEAT_CHECK(!addresses.empty());
   for (const std::string& address : addresses) {
     channels_.push_back(runtime.network.Connect({address}, Role::kController));
@@ -50,6 +54,17 @@ Task<Result<proto::VolumeRoutes>> RouteSource::OpenVolume(proto::OpenVolumeReque
   selector.PinCluster(routes.cluster_id());
   CLEAT_CO_RETURN_IF_ERROR(CheckSameCluster(selector.GetPinnedClusterId(), routes.cluster_id()));
   co_return routes;
+}
+
+ControllerClient& RouteSource::GetControllerClient() {
+  if (!revocations_) revocations_.emplace(clock_, rpc_, channels_, configured_cluster_id_);
+  if (!controller_client_) {
+    controller_client_.emplace(runtime_, rpc_, addresses_)
+        .SetControllerCheck([this](size_t index, Duration timeout) {
+          return revocations_->CheckController(index, timeout);
+        });
+  }
+  return *controller_client_;
 }
 
 Task<Result<proto::VolumeRoutes>> RouteSource::GetRoutes(proto::GetRoutesRequest request,

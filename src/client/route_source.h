@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "rpc/controller_client.h"
 #include "rpc/relay_selector.h"
 #include "rpc/revocation_exchange.h"
 #include "rpc/routing.pb.h"
@@ -30,6 +31,8 @@ class RouteSource {
   size_t GetLeaderIndex() const { return leader_index_; }
   const std::shared_ptr<Channel>& GetChannel(size_t index) const { return channels_[index]; }
   RelaySelector& GetRelaySelector() { return relay_selector_; }
+  // For other requests to the leader of the cluster that the opens use.
+  ControllerClient& GetControllerClient();
 
  private:
   struct LeaderCall;
@@ -44,6 +47,7 @@ class RouteSource {
                                                            Duration timeout);
   Task<> CallRepeatedly(LeaderCall& call, size_t controller_index);
 
+  Runtime& runtime_;
   Clock& clock_;
   Rpc& rpc_;
   const std::vector<std::string> addresses_;
@@ -52,6 +56,7 @@ class RouteSource {
   size_t leader_index_ = 0;
   std::optional<RevocationPoller> revocations_;
   RelaySelector relay_selector_{clock_, rpc_, channels_};
+  std::optional<ControllerClient> controller_client_;
 };
 
 }  // namespace cleat

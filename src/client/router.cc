@@ -8,6 +8,7 @@
 #include "client/chunk_parts.h"
 #include "client/retry_delay.h"
 #include "client/volume.h"
+#include "replication/snapshot_table.h"
 #include "rpc/disk_latency.h"
 
 namespace cleat {
@@ -29,6 +30,9 @@ Router::Router(ClusterConnections& cluster, const proto::VolumeRoutes& routes,
     : cluster_(cluster),
       volume_id_{routes.volume_id()},
       writer_epoch_(writer_epoch),
+      snapshot_id_(routes.snapshot_id()),
+      read_snapshot_id_(routes.snapshot().snapshot_id()),
+      leader_writer_epoch_(routes.writer_epoch()),
       tick_timer_(cluster.GetClock()),
       stall_timer_(cluster.GetClock()) {
   ApplyRoutes(routes);
@@ -71,6 +75,12 @@ Result<Duration> Router::RecordAcknowledgment(uint64_t chunk_index, const WriteR
     return Status(StatusCode::kNotPrimary, "epoch {} has ended", response.epoch);
   }
   return ClampDiskLatency(response.disk_latency);
+}
+
+bool Router::AdoptSnapshotId(const Status& status) {
+  const std::optional<SnapshotId> id = ParseStaleSnapshotError(status);
+  if (id) snapshot_id_ = std::max(snapshot_id_, *id);
+  return id.has_value();
 }
 
 Task<> Router::DetectFence(uint64_t chunk_index) {
@@ -221,7 +231,9 @@ void Router::PollIfDue() {
 Task<Status> Router::FetchRoutes(proto::GetRoutesRequest request, Duration timeout) {
   request.set_volume_id(volume_id_.value);
   request.set_cluster_id(cluster_id_);
+  request.set_snapshot_id(read_snapshot_id_);
   request.set_is_writer(writer_epoch_ != 0);
+  const bool needs_leader = request.known_epochs().empty();
   const Instant start_time = GetClock().Now();
   const auto routes = co_await cluster_.GetRouteSource().GetRoutes(std::move(request), timeout);
   // Without a controller, the primaries may have had no lease.
@@ -232,8 +244,10 @@ Task<Status> Router::FetchRoutes(proto::GetRoutesRequest request, Duration timeo
   controller_error_ = routes.status();
   if (routes.ok()) {
     ApplyRoutes(*routes);
+    if (needs_leader) leader_writer_epoch_ = routes->writer_epoch();
   } else if (routes.status().code() == StatusCode::kNotFound) {
-    Fail(Status(StatusCode::kNotFound, "the volume (ID {}) was deleted", volume_id_));
+    Fail(Status(StatusCode::kNotFound, "the {}volume (ID {}) was deleted",
+                read_snapshot_id_ == 0 ? "" : "snapshot of the ", volume_id_));
   }
   co_return failure_.ok() ? routes.status() : failure_;
 }

@@ -43,8 +43,16 @@ class Router final : private PrimaryCaller::Listener {
   Status CheckWriterEpoch(WriterEpoch chunk_epoch);
   // The highest `chunk_epoch` so far.
   WriterEpoch GetObservedWriterEpoch() const { return observed_writer_epoch_; }
+  // The volume's writer epoch when a leader last answered an open or a RefreshSize.
+  WriterEpoch GetLeaderWriterEpoch() const { return leader_writer_epoch_; }
   // Returns the result for PrimaryCall::AcceptResponse. See AcknowledgedRecords.
   Result<Duration> RecordAcknowledgment(uint64_t chunk_index, const WriteResponse& response);
+  // Zero unless this is the reader of a snapshot.
+  SnapshotId GetReadSnapshotId() const { return read_snapshot_id_; }
+  // X4. What this writer's requests carry.
+  SnapshotId GetSnapshotId() const { return snapshot_id_; }
+  // X5. Returns whether `status` asks for a higher snapshot ID. The request must then be repeated.
+  bool AdoptSnapshotId(const Status& status);
   // By chunk index.
   std::span<AcknowledgedRecords> GetAcknowledgedRecords() { return acknowledged_records_; }
   WitnessRequests& GetWitnessRequests() { return witness_requests_; }
@@ -87,6 +95,9 @@ class Router final : private PrimaryCaller::Listener {
   VolumeId volume_id_;
   uint64_t cluster_id_ = 0;  // Zero until a controller has named it.
   WriterEpoch writer_epoch_;
+  SnapshotId snapshot_id_;
+  SnapshotId read_snapshot_id_;
+  WriterEpoch leader_writer_epoch_;
   WriterEpoch observed_writer_epoch_ = 0;
   uint64_t size_bytes_ = 0;
   // The lowest reported value: a new leader has not heard from every node yet.

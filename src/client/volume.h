@@ -45,8 +45,26 @@ struct ReaderStateList {
   bool is_complete = true;  // False for a while after the election of a controller.
 };
 
-// An open volume. Requests are retried through failovers. Once the writer is fenced (kFenced) or
-// the volume is deleted (kNotFound), every request fails with that error.
+struct SnapshotInfo {
+  SnapshotId id = 0;
+  std::string name;
+  uint64_t identity = 0;  // Random. An imported copy has that of its original.
+  uint64_t size_bytes = 0;
+  int64_t creation_time_seconds = 0;  // Unix time, or zero if it is unknown.
+};
+
+struct ChangedRange {
+  ByteRange range;
+  bool has_data = false;  // Otherwise it reads as zeros.
+};
+
+struct ChangeList {
+  uint64_t next_offset = 0;          // The snapshot's size at the end.
+  std::vector<ChangedRange> ranges;  // Ascending, and before `next_offset`.
+};
+
+// An open volume or snapshot. Requests are retried through failovers. Once the writer is fenced
+// (kFenced) or the volume is deleted (kNotFound), every request fails with that error.
 //
 // Not thread-safe. Destroy its Tasks before the volume, and the volume before its Client.
 class Volume {
@@ -98,6 +116,15 @@ class Volume {
   // As current as Read, and has no timeout. Fails unless `range` is within the known size.
   // The run also ends with its chunk.
   virtual Task<Result<LeadingRun>> FindLeadingRun(ByteRange range) = 0;
+
+  // Returns null unless this is a snapshot. Once that is deleted, its reads fail with kNotFound.
+  virtual const SnapshotInfo* GetSnapshot() const { return nullptr; }
+  // Lists the next ranges from `offset` in which this snapshot may differ from the earlier snapshot
+  // with `base_id` and `base_size_bytes`, or from zeros if both are zero. Has no timeout.
+  virtual Task<Result<ChangeList>> ListChanges(SnapshotId /*base_id*/, uint64_t /*base_size_bytes*/,
+                                               uint64_t /*offset*/) {
+    co_return Status(StatusCode::kInvalidArgument, "only a snapshot can list its changes");
+  }
 
   // These pass opaque states from readers to the writer, within rpc/reader_state_limits.h. They
   // fail within seconds if no controller leads. An empty `state` withdraws this reader's.

@@ -134,6 +134,7 @@ Task<> Leader::RunTicks() {
     verifier_.Tick();
     reconciler_->ResumeDeferredChunks();
     revocations_.StoreCollectedIds();
+    snapshots_.ResumeMarkers();
     CheckOwnClock();
   }
 }

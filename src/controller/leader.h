@@ -11,6 +11,7 @@
 #include "controller/restore/summary_publisher.h"
 #include "controller/revocation_service.h"
 #include "controller/sliced_queue.h"
+#include "controller/snapshots/snapshot_service.h"
 
 namespace cleat {
 
@@ -30,6 +31,7 @@ class Leader {
   RestoreVerifier& GetRestoreVerifier() { return verifier_; }
   BackupService& GetBackupService() { return backups_; }
   RevocationService& GetRevocationService() { return revocations_; }
+  SnapshotService& GetSnapshotService() { return snapshots_; }
   // Lets pending reviews of chunks finish first.
   Task<Result<proto::ClusterStatus>> GetClusterStatus();
   proto::ClusterStatus BuildStatus() const;
@@ -62,6 +64,7 @@ class Leader {
   RestoreVerifier verifier_;
   BackupService backups_;
   RevocationService revocations_{context_};
+  SnapshotService snapshots_{context_, verifier_};
   PeerProber prober_{context_};
   bool has_wrong_clock_ = false;
   // These start with the term.

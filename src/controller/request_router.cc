@@ -10,6 +10,7 @@
 #include "rpc/heartbeat_methods.h"
 #include "rpc/node_name.h"
 #include "rpc/routing_methods.h"
+#include "rpc/snapshot_methods.h"
 
 namespace cleat {
 namespace {
@@ -268,6 +269,18 @@ void ServeVolumeMethods(Router& router) {
   });
 }
 
+void ServeSnapshotMethods(Router& router) {
+  router.ServeTask(kCreateSnapshot, [](Leader& leader, const auto&... arguments) {
+    return leader.GetSnapshotService().CreateSnapshot(arguments...);
+  });
+  router.ServeTask(kListSnapshots, [](Leader& leader, const auto&... arguments) {
+    return leader.GetSnapshotService().ListSnapshots(arguments...);
+  });
+  router.ServeTask(kDeleteSnapshot, [](Leader& leader, const auto&... arguments) {
+    return leader.GetSnapshotService().DeleteSnapshot(arguments...);
+  });
+}
+
 void ServeClusterMethods(Router& router) {
   router.ServeTask(kGetClusterStatus,
                    [](Leader& leader, Empty, const auto&) { return leader.GetClusterStatus(); });
@@ -297,6 +310,7 @@ void ServeControllerMethods(Clock& clock, Rpc& rpc, const std::unique_ptr<Leader
   router.ServeHeartbeats();
   ServeNodeMethods(router);
   ServeVolumeMethods(router);
+  ServeSnapshotMethods(router);
   ServeClusterMethods(router);
   rpc.SetDisconnectHandler([&leader](const Channel& channel) {
     if (leader && kChunkservers.Contains(channel.GetPeer().role)) leader->HandleDisconnect(channel);

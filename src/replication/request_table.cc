@@ -57,7 +57,7 @@ std::optional<RequestTable> RequestTable::Decode(std::string_view bytes) {
   while (const auto id = ConsumeStruct<RequestId>(bytes)) {
     if (*id == kSnapshotSeparator) {
       std::optional<SnapshotTable> snapshots = SnapshotTable::Decode(bytes);
-      if (!snapshots) return std::nullopt;
+      if (!snapshots || snapshots->GetLatestId() == 0) return std::nullopt;
       table.snapshots_ = *std::move(snapshots);
       return table;
     }

@@ -40,6 +40,7 @@ Sequencer::Sequencer(Host& host, ByteBudget& waiting_budget, Epoch epoch, Seq la
       epoch_(epoch),
       requests_(std::move(requests)),
       highest_fence_(requests_.GetWriterEpoch()),
+      snapshots_(requests_.GetSnapshots()),
       commits_(last_seq) {}
 
 void Sequencer::Submit(Submission&& submission) {
@@ -78,6 +79,16 @@ void Sequencer::Submit(Submission&& submission) {
   } else {
     request.waiters.Finish(Status(StatusCode::kOverloaded, "too many requests are waiting"));
   }
+}
+
+const SnapshotTable* Sequencer::MarkSnapshots(ChunkId chunk, const SnapshotTable& target) {
+  for (const RecordHeader& marker : snapshots_.ListMissingMarkers(chunk, target)) {
+    Record record{marker};
+    if (!commits_.HasRoomFor(0) || !host_.CheckAdmission(record).ok()) return nullptr;
+    AppendRecord(record, {});
+  }
+  const bool is_stable = GetStableSeq() >= snapshot_change_seq_;
+  return is_stable || CLEAT_MUTATION("snapshot_before_stable") ? &snapshots_ : nullptr;
 }
 
 void Sequencer::MarkDurable(size_t member, Seq durable_seq, Seq contiguous_seq) {
@@ -183,6 +194,14 @@ std::optional<PrimaryWait> Sequencer::FindBlocker(const Request& request) const 
 
 bool Sequencer::TryAdvance(Request& request) {
   std::optional<Result<Acknowledgment>> result = FindResult(request.record.header);
+  if (!result && request.record.header.snapshot_id < snapshots_.GetLatestId()) {
+    CLEAT_COVER("stale_snapshot_id_refused");
+    if (CLEAT_MUTATION("accept_stale_snapshot_id")) {
+      request.record.header.snapshot_id = snapshots_.GetLatestId();
+    } else {
+      result = MakeStaleSnapshotError(snapshots_.GetLatestId());
+    }
+  }
   if (!result) {
     if (const std::optional<PrimaryWait> cause = FindBlocker(request)) {
       request.record.wait_cause = cause;
@@ -203,14 +222,25 @@ bool Sequencer::TryAdvance(Request& request) {
 void Sequencer::Admit(Request& request) {
   RecordHeader& header = request.record.header;
   CLEAT_CHECK(header.writer_epoch >= requests_.GetWriterEpoch());  // W7
-  header.epoch = epoch_;
-  header.seq = commits_.AddRecord(request.record.payload.size());
   window_.Insert(GetConflictRange(header));
-  const bool is_new = uncommitted_by_key_.emplace(GetKey(header), header.seq).second;
+  const bool is_new = uncommitted_by_key_.emplace(GetKey(header), GetLastSeq() + 1).second;
   CLEAT_CHECK(is_new);  // W5
+  AppendRecord(request.record, std::move(request.waiters));
+}
+
+void Sequencer::AppendRecord(Record& record, Waiters&& waiters) {
+  RecordHeader& header = record.header;
+  header.epoch = epoch_;
+  header.seq = commits_.AddRecord(record.payload.size());
+  if (header.snapshot_id != snapshots_.GetLatestId() ||
+      header.type == RecordType::kSnapshotMarker) {
+    CLEAT_CHECK(header.snapshot_id >= snapshots_.GetLatestId());  // X3
+    snapshots_.Apply(header);
+    snapshot_change_seq_ = header.seq;
+  }
   uncommitted_.emplace_hint(uncommitted_.end(), header.seq,
-                            Uncommitted{header, std::move(request.waiters)});
-  host_.Replicate(request.record);
+                            Uncommitted{header, std::move(waiters)});
+  host_.Replicate(record);
 }
 
 void Sequencer::Commit(Seq seq) {
@@ -219,8 +249,10 @@ void Sequencer::Commit(Seq seq) {
   if (entry != uncommitted_.begin()) CLEAT_COVER("commit_out_of_order");
   Uncommitted record = std::move(entry->second);
   uncommitted_.erase(entry);
-  uncommitted_by_key_.erase(GetKey(record.header));
-  window_.Erase(GetConflictRange(record.header));
+  if (record.header.type != RecordType::kSnapshotMarker) {
+    uncommitted_by_key_.erase(GetKey(record.header));
+    window_.Erase(GetConflictRange(record.header));
+  }
   requests_.Apply(record.header);
   host_.Publish(seq);
   record.waiters.Finish(Acknowledgment{epoch_, seq, GetCommittedPrefix()});

@@ -26,7 +26,7 @@ struct Submission {
 };
 
 // The write path of a serving primary, for one epoch: admission, ordering, deduplication, fencing
-// and commit (W2, W4, W5, W7). It does no I/O and reads no clock.
+// and commit (W2, W4, W5, W7, X5). It does no I/O and reads no clock.
 class Sequencer {
  public:
   // Its methods must not call the sequencer's non-const methods.
@@ -49,6 +49,9 @@ class Sequencer {
             RequestTable requests);
 
   void Submit(Submission&& submission);
+  // X2, X9. Logs the markers that the chunk lacks of `target`, as far as they can be admitted now.
+  // Returns the chunk's table once it includes `target` and is stable (X6), and until then null.
+  const SnapshotTable* MarkSnapshots(ChunkId chunk, const SnapshotTable& target);
   // See CommitTracker::MarkDurable.
   void MarkDurable(size_t member, Seq durable_seq, Seq contiguous_seq);
   void RetryWaiting();
@@ -109,6 +112,7 @@ class Sequencer {
   // Answers or admits the request. Returns false if it must wait.
   bool TryAdvance(Request& request);
   void Admit(Request& request);
+  void AppendRecord(Record& record, Waiters&& waiters);
   void Commit(Seq seq);
 
   Host& host_;
@@ -116,7 +120,9 @@ class Sequencer {
   Epoch epoch_;
   RequestTable requests_;  // Covers the committed records.
   WriterEpoch highest_fence_;
-  uint64_t fence_token_ = 0;  // Of the fence that raised `highest_fence_` in this epoch, if any.
+  uint64_t fence_token_ = 0;     // Of the fence that raised `highest_fence_` in this epoch, if any.
+  SnapshotTable snapshots_;      // Covers the admitted records.
+  Seq snapshot_change_seq_ = 0;  // The last of this epoch that changed `snapshots_`.
   CommitTracker commits_;
   InFlightWindow window_;
   PooledMap<Seq, Uncommitted> uncommitted_;

@@ -1,9 +1,15 @@
 #include "replication/snapshot_table.h"
 
+#include <absl/strings/numbers.h>
+
 #include <algorithm>
 
 namespace cleat {
 namespace {
+
+// The ID follows. Part of the wire format.
+constexpr std::string_view kStaleSnapshotPrefix =
+    "the writer must support snapshots, and use snapshot ID ";
 
 ByteRange ToHalfOpenRange(SnapshotIdRange ids) {
   return ids.IsEmpty() ? ByteRange() : ByteRange::FromBounds(ids.first, ids.last + 1);
@@ -27,9 +33,20 @@ std::vector<SnapshotIdRange> SnapshotTable::ListLiveIds() const {
   return live_ids;
 }
 
-bool SnapshotTable::Covers(const RecordHeader& header) const {
-  const SnapshotIdRange deleted = header.GetDeletedSnapshots();
-  return header.snapshot_id <= latest_id_ && !HasLiveSnapshot(deleted.first, deleted.last);
+std::vector<RecordHeader> SnapshotTable::ListMissingMarkers(ChunkId chunk,
+                                                            const SnapshotTable& target) const {
+  const SnapshotId id = std::max(latest_id_, target.latest_id_);
+  std::vector<RecordHeader> markers;
+  for (const ByteRange& deleted : target.deleted_ids_.GetRanges()) {
+    if (deleted_ids_.Contains(deleted)) continue;
+    markers.push_back(MakeSnapshotMarker(chunk, id, {deleted.offset, deleted.end() - 1}));
+  }
+  if (markers.empty() && id > latest_id_) markers.push_back(MakeSnapshotMarker(chunk, id));
+  return markers;
+}
+
+void SnapshotTable::Merge(const SnapshotTable& other) {
+  for (const RecordHeader& marker : ListMissingMarkers({}, other)) Apply(marker);
 }
 
 void SnapshotTable::Apply(const RecordHeader& header) {
@@ -47,8 +64,8 @@ std::string SnapshotTable::Encode() const {
 
 std::optional<SnapshotTable> SnapshotTable::Decode(std::string_view bytes) {
   SnapshotTable table;
-  table.latest_id_ = ConsumeStruct<SnapshotId>(bytes).value_or(0);
-  if (table.latest_id_ == 0 || table.latest_id_ > kMaxSnapshotId) return std::nullopt;
+  table.latest_id_ = ConsumeStruct<SnapshotId>(bytes).value_or(UINT64_MAX);
+  if (table.latest_id_ > kMaxSnapshotId) return std::nullopt;
   SnapshotId previous_id = 0;
   while (const auto ids = ConsumeStruct<SnapshotIdRange>(bytes)) {
     if (ids->first <= previous_id || ids->first > ids->last || ids->last > table.latest_id_) {
@@ -59,6 +76,20 @@ std::optional<SnapshotTable> SnapshotTable::Decode(std::string_view bytes) {
   }
   if (!bytes.empty()) return std::nullopt;
   return table;
+}
+
+Status MakeStaleSnapshotError(SnapshotId chunk_id) {
+  return {StatusCode::kUnsupportedVersion, "{}{}", kStaleSnapshotPrefix, chunk_id};
+}
+
+std::optional<SnapshotId> ParseStaleSnapshotError(const Status& status) {
+  SnapshotId id = 0;
+  if (status.code() != StatusCode::kUnsupportedVersion ||
+      !status.message().starts_with(kStaleSnapshotPrefix) ||
+      !absl::SimpleAtoi(std::string(status.message().substr(kStaleSnapshotPrefix.size())), &id)) {
+    return std::nullopt;
+  }
+  return id;
 }
 
 }  // namespace cleat

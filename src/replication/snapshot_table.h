@@ -19,10 +19,11 @@ class SnapshotTable {
   bool HasLiveSnapshot(SnapshotId first_id, SnapshotId last_id) const;
   // Ascending.
   std::vector<SnapshotIdRange> ListLiveIds() const;
-  // Whether applying `header` would change nothing.
-  bool Covers(const RecordHeader& header) const;
+  // Returns the markers that add `target` to this table.
+  std::vector<RecordHeader> ListMissingMarkers(ChunkId chunk, const SnapshotTable& target) const;
 
   void Apply(const RecordHeader& header);
+  void Merge(const SnapshotTable& other);
 
   // A sequence of 64-bit words.
   std::string Encode() const;
@@ -34,5 +35,11 @@ class SnapshotTable {
   SnapshotId latest_id_ = 0;
   RangeSet deleted_ids_;
 };
+
+// X5. The refusal of a request whose snapshot ID is below `chunk_id`. Its code is final for a
+// writer of release 0.2.0.
+Status MakeStaleSnapshotError(SnapshotId chunk_id);
+// Returns that `chunk_id`, or nothing for any other status.
+std::optional<SnapshotId> ParseStaleSnapshotError(const Status& status);
 
 }  // namespace cleat

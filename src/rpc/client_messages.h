@@ -5,6 +5,7 @@
 // Errors: kNotPrimary (refresh the route and retry); kUnavailable or kOverloaded (retry
 // after a short delay); kNoSpace (retry later); kFenced; kPermissionDenied; kTooLarge; kOutOfRange;
 // kInvalidArgument; kCorruptData (a read with no good copy, or a payload that fails its checksum).
+// A write, discard or fence may also fail with MakeStaleSnapshotError.
 // A primary may hold a request without answering, for example while it recovers. The response
 // to a read may have the trailer of disk_latency.h. A backup forwards a request that
 // allows a relay to its primary.
@@ -16,7 +17,8 @@
 
 namespace cleat {
 
-// The trailer is `depends_on`: at most kMaxDependencies request IDs, each below `request_id`.
+// The trailer is the SnapshotId if `has_snapshot_id`, and then `depends_on`: at most
+// kMaxDependencies request IDs, each below `request_id`.
 struct WriteRequest {
   ChunkId chunk;
   ByteRange range;  // Not empty.
@@ -25,7 +27,7 @@ struct WriteRequest {
   // The writer's lowest incomplete request to this chunk, so at most `request_id`.
   RequestId completed_below = 0;
   uint32_t payload_crc = 0;
-  uint32_t reserved = 0;
+  uint32_t has_snapshot_id = 0;
 };
 
 // Release 0.2.0 sends at most the first field.
@@ -46,8 +48,8 @@ struct FenceRequest {
 
 struct ReadRequest {
   ChunkId chunk;
-  ByteRange range;  // Not empty.
-  uint64_t reserved = 0;
+  ByteRange range;             // Not empty.
+  SnapshotId snapshot_id = 0;  // Only for kReadSnapshot.
 };
 
 struct ReadResponse {
@@ -60,6 +62,24 @@ struct LeadingRunResponse {
   uint64_t length = 0;
   uint64_t is_hole = 0;
   WriterEpoch writer_epoch = 0;  // As in ReadResponse.
+};
+
+struct ListChangesRequest {
+  ChunkId chunk;
+  ByteRange range;  // Whole blocks, and not empty.
+  SnapshotId snapshot_id = 0;
+  SnapshotId base_id = 0;  // An earlier snapshot, or zero for an empty chunk.
+};
+
+// The payload is ChangedRun values, in ascending order.
+struct ListChangesResponse {
+  uint64_t next_offset = 0;
+  WriterEpoch writer_epoch = 0;  // As in ReadResponse.
+};
+
+struct ChangedRun {
+  ByteRange range;
+  uint64_t has_data = 0;
 };
 
 // If the request has a payload, a finding is the response's payload, as text, instead of an error.
@@ -101,8 +121,9 @@ inline constexpr Method<WriteRequest, WriteResponse> kWrite{1, kWriters};
 // Has no payload. The range then reads as zeros.
 inline constexpr Method<WriteRequest, WriteResponse> kDiscard{2, kWriters};
 // Succeeds once the chunk durably refuses every lower writer epoch (W7). The trailer is the open's
-// token: 64 random bits, not all zero. Fails with kAlreadyExists if the chunk already has this
-// writer epoch, unless the primary knows that it came with this token.
+// token: 64 random bits, not all zero. The writer's SnapshotId may follow it. Fails with
+// kAlreadyExists if the chunk already has this writer epoch, unless the primary knows that it came
+// with this token.
 inline constexpr Method<FenceRequest, WriteResponse> kFence{3, kWriters};
 inline constexpr Method<ReadRequest, ReadResponse> kRead{4, kReaders};
 // Compares the three replicas from `offset` on, for as far as one step reaches. Fails with
@@ -121,6 +142,9 @@ inline constexpr Method<ChunkId, Empty> kCheckSpace{9, kWriters};
 // As kCharge, to the buckets of a later chunk, while the earlier ones do not answer. An earlier
 // release fails it with kInvalidArgument.
 inline constexpr Method<FallbackChargeRequest, ChargeResponse> kChargeFallback{10, kReaders};
+// These two fail with kOutOfRange if a snapshot is deleted.
+inline constexpr Method<ReadRequest, ReadResponse> kReadSnapshot{11, kReaders};
+inline constexpr Method<ListChangesRequest, ListChangesResponse> kListChanges{12, kReaders};
 
 // These two go from a shard to a client, which does without them in release 0.2.0.
 // A handover is imminent. The client answers once it has connected to the successor.

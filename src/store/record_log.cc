@@ -166,6 +166,14 @@ RequestTable RecordLog::BuildRequestTable() const {
   return table;
 }
 
+SnapshotId RecordLog::GetSnapshotIdAt(Seq seq) const {
+  SnapshotId id = metadata_.GetDurable().checkpoint.request_table.GetSnapshotId();
+  records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
+    if (record->header.seq <= seq) id = std::max(id, record->header.snapshot_id);
+  });
+  return id;
+}
+
 Task<Result<Record>> RecordLog::ReadRecord(Epoch epoch, Seq seq) {
   Status status = metadata_.CheckUsable();
   std::shared_ptr<LoggedRecord> record = records_.FindLive(epoch, seq);

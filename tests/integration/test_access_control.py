@@ -19,9 +19,10 @@ METHODS = {
         19: READERS | CHUNKSERVERS,  # Open calls.
         **dict.fromkeys([1, 2, 3, 8, 9], WRITERS),  # Write, discard, fence, use the reserve.
         **dict.fromkeys([4, 6, 7, 10], READERS),  # Read, charge, find a leading run.
+        **dict.fromkeys([11, 12], READERS),  # Read a snapshot, list its changes.
         5: ADMINISTRATORS,  # Verify.
         **dict.fromkeys([*range(20, 27), *range(28, 39)], CHUNKSERVERS),  # Replication.
-        **dict.fromkeys([41, 42, 43, 44, 46, 47, 48, 49, 240], CHUNKSERVERS),  # Relayed requests.
+        **dict.fromkeys([41, 42, 43, 44, 46, 47, 48, 49, 240, 241, 242], CHUNKSERVERS),  # Relayed.
     },
     "control_thread": {
         18: CHUNKSERVERS,  # Receive delay.
@@ -32,6 +33,7 @@ METHODS = {
         58: {"controller"},  # Probe a peer.
         60: CHUNKSERVERS,  # A starting peer's message.
         59: CHUNKSERVERS,  # Remaining lease.
+        143: {"controller"},  # Snapshot markers.
         120: ADMINISTRATORS,  # Node load.
     },
     "controller": {
@@ -40,6 +42,8 @@ METHODS = {
         **dict.fromkeys([50, 51, 57], CHUNKSERVERS),  # Register, heartbeat, exit.
         **dict.fromkeys([70, 71, 75, 84], READERS),  # Open, routes, use, volume info.
         **dict.fromkeys([80, 81, 82, 83, 85, 86, 87], ADMINISTRATORS),  # Other volume commands.
+        **dict.fromkeys([140, 142], WRITERS),  # Create and delete a snapshot.
+        141: READERS,  # List snapshots.
         116: READERS,  # Publish a reader's state.
         117: WRITERS,  # List those states.
         **dict.fromkeys([90, 91, 92, 93, 94, 100, 101, 110, 111, 121], ADMINISTRATORS),

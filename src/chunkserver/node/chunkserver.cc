@@ -11,6 +11,7 @@
 #include "chunkserver/node/startup.h"
 #include "rpc/heartbeat_methods.h"
 #include "rpc/node_name.h"
+#include "rpc/snapshot_methods.h"
 
 namespace cleat {
 namespace {
@@ -38,7 +39,12 @@ class RunningChunkserver final : public Chunkserver {
                   [this](const Status& status) { HandleDiskFault(status); }}) {
     heartbeats_.emplace(context_, revocations_);
     context_.rpc.Serve(kGetReplicaLogs, [this](auto request, const Responder& responder) {
-      log_queries_.Add(SendReplicaLogs(std::move(request.body), responder));
+      shard_calls_.Add(
+          SendShardResult(context_.shard.ListReplicaLogs(std::move(request.body)), responder));
+    });
+    context_.rpc.Serve(kMarkSnapshots, [this](auto request, const Responder& responder) {
+      shard_calls_.Add(
+          SendShardResult(context_.shard.MarkSnapshots(std::move(request.body)), responder));
     });
     runner_ = Run();
   }
@@ -111,10 +117,11 @@ class RunningChunkserver final : public Chunkserver {
     co_await report;
   }
 
-  Task<> SendReplicaLogs(proto::ReplicaLogsRequest request, Responder responder) {
-    Result<proto::ReplicaLogs> logs = co_await context_.shard.ListReplicaLogs(std::move(request));
-    if (!logs.ok()) co_return responder.SendStatus(logs.status());
-    responder.SendResponse(Packet<proto::ReplicaLogs>{*std::move(logs)});
+  template <typename Body>
+  static Task<> SendShardResult(Task<Result<Body>> call, Responder responder) {
+    Result<Body> result = co_await call;
+    if (!result.ok()) co_return responder.SendStatus(result.status());
+    responder.SendResponse(Packet<Body>{*std::move(result)});
   }
 
   Task<> MonitorDisk() {
@@ -167,7 +174,7 @@ class RunningChunkserver final : public Chunkserver {
   MetricsService metrics_{context_};
   RevocationArchive revocations_{context_};
   std::optional<HeartbeatLoop> heartbeats_;
-  TaskGroup log_queries_;
+  TaskGroup shard_calls_;
   Task<> runner_;
   Task<> failure_handler_;
   Task<> disk_checks_;

@@ -115,11 +115,35 @@ struct ShardHost::Remote {
       for (const LogRun& run : runs) log.mutable_runs()->append(ViewBytes(run));
       log.set_floor_seq(state.floor.seq);
       log.set_is_damaged(state.is_damaged);
+      log.set_checkpoint_snapshot_id(replica->GetRecordLog().GetSnapshotIdAt(state.checkpoint_seq));
+      log.set_prefix_snapshot_id(replica->GetRecordLog().GetSnapshotIdAt(
+          state.IsPartial() || state.image_valid_at > state.contiguous_seq ? state.checkpoint_seq
+                                                                           : state.contiguous_seq));
       if (request.needs_writer_epoch() && !state.is_damaged) {
         log.set_writer_epoch(replica->GetRecordLog().BuildRequestTable().GetWriterEpoch());
       }
     }
     return logs;
+  }
+
+  Result<proto::MarkSnapshotsResponse> MarkSnapshots(
+      const proto::MarkSnapshotsRequest& request) const {
+    if (!shard) return Status(StatusCode::kUnavailable, "the shard is not running");
+    const std::optional<SnapshotTable> target = SnapshotTable::Decode(request.table());
+    if (!target) return Status(StatusCode::kInvalidArgument, "malformed snapshot table");
+    proto::MarkSnapshotsResponse response;
+    SnapshotTable merged;
+    // Sorted, because the order of a protocol buffer's map differs between runs.
+    for (const auto& [index, epoch] :
+         std::map<uint64_t, Epoch>(request.chunk_epochs().begin(), request.chunk_epochs().end())) {
+      if (const auto* table =
+              shard->MarkSnapshots({{request.volume_id()}, index}, epoch, *target)) {
+        response.add_chunk_indexes(index);
+        merged.Merge(*table);
+      }
+    }
+    response.set_table(merged.Encode());
+    return response;
   }
 
   void Stop() {
@@ -211,6 +235,13 @@ Task<ShardMetrics> ShardHost::CollectMetrics() {
 Task<Result<proto::ReplicaLogs>> ShardHost::ListReplicaLogs(proto::ReplicaLogsRequest request) {
   return Call<Result<proto::ReplicaLogs>>([request = std::move(request)](Remote& remote) {
     return MakeCompletedTask(remote.ListReplicaLogs(request));
+  });
+}
+
+Task<Result<proto::MarkSnapshotsResponse>> ShardHost::MarkSnapshots(
+    proto::MarkSnapshotsRequest request) {
+  return Call<Result<proto::MarkSnapshotsResponse>>([request = std::move(request)](Remote& remote) {
+    return MakeCompletedTask(remote.MarkSnapshots(request));
   });
 }
 

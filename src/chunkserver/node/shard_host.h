@@ -4,6 +4,7 @@
 
 #include "chunkserver/node/chunkserver.h"
 #include "rpc/heartbeat.pb.h"
+#include "rpc/snapshot.pb.h"
 
 namespace cleat {
 
@@ -27,6 +28,7 @@ class ShardHost {
   Task<ShardMetrics> CollectMetrics();
   // Those of the requested replicas that the store has. Fails unless the store is open.
   Task<Result<proto::ReplicaLogs>> ListReplicaLogs(proto::ReplicaLogsRequest request);
+  Task<Result<proto::MarkSnapshotsResponse>> MarkSnapshots(proto::MarkSnapshotsRequest request);
 
   // Whether the shard has signalled a change, or applied a new version, since the last report.
   bool HasReportChanged() const;

@@ -26,6 +26,7 @@ proto::RegisterRequest MakeRequest(const NodeContext& context) {
   *request.mutable_identity() = context.identity;
   request.set_has_one_shard(true);
   request.set_rack(context.options.rack);
+  request.set_supports_snapshots(true);
   request.set_address(context.options.advertised_address);
   request.set_process_token(context.process_token);
   request.set_exit_token(context.options.exit_token);

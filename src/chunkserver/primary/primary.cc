@@ -114,6 +114,13 @@ void Primary::HoldRequest(uint64_t payload_bytes, Request request) {
   }
 }
 
+const SnapshotTable* Primary::MarkSnapshots(const SnapshotTable& target) {
+  if (!serving_) return nullptr;
+  request_time_ = context_.Now();
+  SchedulePoll(kRequestTickInterval);
+  return serving_->MarkSnapshots(target);
+}
+
 void Primary::HandleStatus(const Packet<StatusMessage>& message) {
   const StatusMessage& status = message.body;
   const std::optional<size_t> index = group_.FindLink(status.address.replica_id);

@@ -34,6 +34,9 @@ class Primary {
   // many requests are waiting.
   void HoldRequest(uint64_t payload_bytes, Request request);
 
+  // See Sequencer::MarkSnapshots.
+  const SnapshotTable* MarkSnapshots(const SnapshotTable& target);
+
   // See RecordLog::SetDurabilityHandler.
   void HandleDurableRecord(const RecordHeader& header) {
     if (serving_ && header.epoch == epoch_) serving_->HandleLocalWrite(header.seq);

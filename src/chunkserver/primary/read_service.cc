@@ -14,11 +14,25 @@ bool NeedsConfirmation(const ShardContext& context) {
   return !context.options.read_on_lease_alone && !CLEAT_MUTATION("no_read_confirmation");
 }
 
+// Returns the client's status for an error of the SnapshotReader.
+Status TranslateSnapshotError(const Status& status, const DamageRepairer& repairer) {
+  if (status.code() == StatusCode::kCorruptData && repairer.HasUnrepairableData()) return status;
+  const bool is_deleted = status.code() == StatusCode::kNotFound;
+  return {is_deleted ? StatusCode::kOutOfRange : StatusCode::kUnavailable, "{}", status.message()};
+}
+
 }  // namespace
 
-void ReadService::Read(ByteRange range, ClientReply reply) {
+void ReadService::Read(ByteRange range, ClientReply reply, SnapshotId snapshot_id) {
   if (auto read = AdmitRead(range, range.length, std::move(reply))) {
+    read->snapshot_id = snapshot_id;
     tasks_.Add(ReadLocalReplica(std::move(read)));
+  }
+}
+
+void ReadService::ListChanges(const ListChangesRequest& request, ClientReply reply) {
+  if (auto read = AdmitRead(request.range, kMaxSmallPayloadBytes, std::move(reply))) {
+    tasks_.Add(SendChanges(std::move(read), request));
   }
 }
 
@@ -85,7 +99,10 @@ Task<> ReadService::ReadLocalReplica(std::unique_ptr<PendingRead> read) {
     reply.SendStatus(Status(StatusCode::kOverloaded, "earlier responses are still unread"));
     co_return;
   }
-  Result<Buffer> data = co_await ReadOnce(range, work_class);
+  Result<Buffer> data = co_await ReadOnce(range, work_class, read->snapshot_id);
+  if (!data.ok() && read->snapshot_id != 0) {
+    co_return reply.SendStatus(TranslateSnapshotError(data.status(), repairer_));
+  }
   if (!data.ok()) data = co_await RepairAndRead(range, work_class, data.status());
   if (!data.ok()) co_return reply.SendStatus(data.status());
   const Instant read_time = context_.Now();
@@ -104,8 +121,23 @@ Task<> ReadService::ReadLocalReplica(std::unique_ptr<PendingRead> read) {
   confirmer_.CallWhenConfirmed(round, [this, read = std::move(read)] { SendData(*read); });
 }
 
-Task<Result<Buffer>> ReadService::ReadOnce(ByteRange range, WorkClass work_class) {
-  Task<Result<Buffer>> data = replica_.GetReader().Read(range, work_class);
+Task<> ReadService::SendChanges(std::unique_ptr<PendingRead> read, ListChangesRequest request) {
+  const auto changes = co_await replica_.GetStored().GetSnapshotReader().ListChanges(
+      request.snapshot_id, request.base_id, request.range);
+  if (!changes.ok()) {
+    co_return read->reply.SendStatus(TranslateSnapshotError(changes.status(), repairer_));
+  }
+  std::string runs;
+  for (const auto& run : changes->runs) runs += ViewBytes(ChangedRun{run.range, run.has_data});
+  read->reply.SendResponse(Packet<ListChangesResponse>{
+      {changes->range.end(), sequencer_.GetWriterEpoch()}, Buffer::CopyFrom(runs)});
+}
+
+Task<Result<Buffer>> ReadService::ReadOnce(ByteRange range, WorkClass work_class,
+                                           SnapshotId snapshot_id) {
+  Task<Result<Buffer>> data = snapshot_id == 0 ? replica_.GetReader().Read(range, work_class)
+                                               : replica_.GetStored().GetSnapshotReader().Read(
+                                                     snapshot_id, range, work_class);
   return data.IsDone() ? std::move(data) : TrackDiskRead(std::move(data), work_class);
 }
 

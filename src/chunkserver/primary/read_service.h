@@ -23,8 +23,9 @@ class ReadService {
         repairer_(repairer),
         confirmer_(group) {}
 
-  // The caller has checked the lease.
-  void Read(ByteRange range, ClientReply reply);
+  // The caller has checked the lease. A `snapshot_id` of zero selects the live chunk.
+  void Read(ByteRange range, ClientReply reply, SnapshotId snapshot_id = 0);
+  void ListChanges(const ListChangesRequest& request, ClientReply reply);
   void FindLeadingRun(ByteRange range, ClientReply reply);
 
   ReadConfirmer& GetConfirmer() { return confirmer_; }
@@ -48,6 +49,7 @@ class ReadService {
     Instant start_time;  // Of the present step: the local read, or the wait for the confirmation.
     Semaphore::Permit bulk_permit;
     Packet<ReadResponse> response;
+    SnapshotId snapshot_id = 0;
   };
 
   // Answers `reply` and returns null if the shard has no memory for `payload_bytes`.
@@ -55,7 +57,8 @@ class ReadService {
                                          ClientReply reply);
   // Suspends only for the disk, or if the read is large.
   Task<> ReadLocalReplica(std::unique_ptr<PendingRead> read);
-  Task<Result<Buffer>> ReadOnce(ByteRange range, WorkClass work_class);
+  Task<> SendChanges(std::unique_ptr<PendingRead> read, ListChangesRequest request);
+  Task<Result<Buffer>> ReadOnce(ByteRange range, WorkClass work_class, SnapshotId snapshot_id = 0);
   // Includes `data` in `read_counts_` until it completes.
   Task<Result<Buffer>> TrackDiskRead(Task<Result<Buffer>> data, WorkClass work_class);
   // Continues a read that has failed with `status`. Fails with kCorruptData or kUnavailable.

@@ -64,6 +64,18 @@ void ServingPrimary::FindLeadingRun(ByteRange range, ClientReply reply) {
   if (CheckRead(range, 0, reply)) reads_.FindLeadingRun(range, std::move(reply));
 }
 
+void ServingPrimary::ReadSnapshot(const ReadRequest& request, ClientReply reply) {
+  if (!CheckRead(request.range, request.range.length, reply)) return;
+  UpdateCheckpointLimits();  // X6
+  reads_.Read(request.range, std::move(reply), request.snapshot_id);
+}
+
+void ServingPrimary::ListChanges(const ListChangesRequest& request, ClientReply reply) {
+  if (!CheckRead(request.range, 0, reply)) return;
+  UpdateCheckpointLimits();
+  reads_.ListChanges(request, std::move(reply));
+}
+
 bool ServingPrimary::CheckVolumeLimits(uint64_t payload_bytes, ClientReply& reply) {
   waits_.Add(PrimaryWait::kFailover, start_time_ - reply.GetReceiveTime());
   VolumeLimiter& limiter = replica_.GetVolume().limiter;

@@ -29,6 +29,11 @@ class ServingPrimary final : private Sequencer::Host {
   void Submit(Submission&& submission, ClientReply reply);
   void Read(ByteRange range, ClientReply reply);
   void FindLeadingRun(ByteRange range, ClientReply reply);
+  void ReadSnapshot(const ReadRequest& request, ClientReply reply);
+  void ListChanges(const ListChangesRequest& request, ClientReply reply);
+  const SnapshotTable* MarkSnapshots(const SnapshotTable& target) {
+    return sequencer_.MarkSnapshots(replica_.GetChunk(), target);
+  }
   void Verify(uint64_t offset, bool returns_finding, ClientReply reply);
   void Charge(uint64_t chunk_index, const Packet<ChargeRequest>& request, ClientReply reply);
   // Fails with kNoSpace if the disks of `chunk`, which is this one, have only their reserve left.

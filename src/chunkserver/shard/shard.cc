@@ -1,5 +1,6 @@
 // Routes the messages of one shard to its chunks, after checking what clients sent.
 
+#include "base/blocks.h"
 #include "base/test_hooks.h"
 #include "chunkserver/shard/chunk_table.h"
 #include "chunkserver/shard/latency_sampler.h"
@@ -37,8 +38,11 @@ Result<Submission> DecodeWrite(RecordType type, bool may_use_reserve, Packet<Wri
                                    std::move(packet.payload)}};
   submission.record.may_use_reserve = may_use_reserve;
   submission.record.is_urgent = packet.is_urgent;
-  CLEAT_RETURN_IF_ERROR(ValidateRecordFormat(submission.record));
   std::string_view trailer = packet.trailer.view();
+  if (request.has_snapshot_id != 0) {
+    submission.record.header.snapshot_id = ConsumeStruct<SnapshotId>(trailer).value_or(UINT64_MAX);
+  }
+  CLEAT_RETURN_IF_ERROR(ValidateRecordFormat(submission.record));
   while (submission.depends_on.size() < kMaxDependencies) {
     const std::optional<RequestId> id = ConsumeStruct<RequestId>(trailer);
     if (!id) break;
@@ -68,12 +72,22 @@ Status CheckReadRange(ByteRange range) {
           kMaxRequestBytes};
 }
 
+Status ValidateListChanges(const ListChangesRequest& request) {
+  CLEAT_RETURN_IF_ERROR(CheckChunkRange(request.range));
+  if (request.range == WidenToBlocks(request.range) && request.base_id < request.snapshot_id)
+    return {};
+  return {StatusCode::kInvalidArgument,
+          "the range must be whole blocks, and base_id {} below snapshot_id {}", request.base_id,
+          request.snapshot_id};
+}
+
 class Shard final : public ShardControl {
  public:
   Shard(Runtime& runtime, Store& store, ShardOptions options, ShardEvents events)
       : context_(runtime, store, options, std::move(events)), chunks_(context_) {
     context_.rpc.SetClusterId(options.cluster_id);
     ServeClients();
+    ServeSnapshotReaders();
     ServePeers();
     store.SetFailureHandler([this](const Status& status) {
       // Not inline: one of the chunks' tasks may have called the store.
@@ -97,6 +111,13 @@ class Shard final : public ShardControl {
     return report;
   }
   ShardMetrics CollectMetrics() const override { return chunks_.CollectMetrics(); }
+  const SnapshotTable* MarkSnapshots(ChunkId id, Epoch epoch,
+                                     const SnapshotTable& target) override {
+    const Chunk* chunk = chunks_.FindChunk(id);
+    Primary* primary = chunk != nullptr ? chunk->GetPrimary() : nullptr;
+    return primary != nullptr && primary->GetEpoch() == epoch ? primary->MarkSnapshots(target)
+                                                              : nullptr;
+  }
 
  private:
   void ServeClients() {
@@ -128,10 +149,14 @@ class Shard final : public ShardControl {
         return Submit(Status(StatusCode::kFenced, "the open began before a metadata restore"),
                       std::move(responder));
       }
-      Submit(Submission{.record = {{.chunk = request.body.chunk,
-                                    .writer_epoch = request.body.writer_epoch,
-                                    .type = RecordType::kFence}},
-                        .open_token = open_token},
+      Record fence{{.chunk = request.body.chunk,
+                    .writer_epoch = request.body.writer_epoch,
+                    .type = RecordType::kFence,
+                    .snapshot_id = ConsumeStruct<SnapshotId>(trailer).value_or(0)}};
+      if (const Status status = ValidateRecordFormat(fence); !status.ok()) {
+        return responder.SendStatus(status);
+      }
+      Submit(Submission{.record = std::move(fence), .open_token = open_token},
              std::move(responder));
     });
     ServeOrRelay(kRead, [this](const Packet<ReadRequest>& request, Responder responder) {
@@ -173,6 +198,26 @@ class Shard final : public ShardControl {
       ChargeLimits(GetRequestChunk(request.body),
                    {.body = request.body.charge, .trailer = request.trailer}, std::move(responder));
     });
+  }
+
+  void ServeSnapshotReaders() {
+    ServeOrRelay(kReadSnapshot, [this](const Packet<ReadRequest>& packet, Responder responder) {
+      const ReadRequest request = packet.body;
+      RunOnPrimary(request.chunk, CheckReadRange(request.range), request.range.length,
+                   {std::move(responder), context_, &context_.metrics.read_latency},
+                   [request](ServingPrimary& primary, ClientReply reply) {
+                     primary.ReadSnapshot(request, std::move(reply));
+                   });
+    });
+    ServeOrRelay(kListChanges,
+                 [this](const Packet<ListChangesRequest>& packet, Responder responder) {
+                   const ListChangesRequest request = packet.body;
+                   RunOnPrimary(request.chunk, ValidateListChanges(request), 0,
+                                {std::move(responder), context_, nullptr},
+                                [request](ServingPrimary& primary, ClientReply reply) {
+                                  primary.ListChanges(request, std::move(reply));
+                                });
+                 });
   }
 
   void ChargeLimits(ChunkId chunk, const Packet<ChargeRequest>& request, Responder responder) {

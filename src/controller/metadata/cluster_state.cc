@@ -207,6 +207,7 @@ VolumeState& ClusterState::ApplyVolume(proto::VolumeRecord record, Revision revi
     volume.limits_version = record.version();
     for (const ChunkState& chunk : volume.chunks) LogAssignmentChange(chunk, record.version());
   }
+  if (record.needs_snapshot_markers()) snapshot_changes.insert(VolumeId{record.volume_id()});
   volume.record = std::move(record);
   volume.revision = revision;
   while (volume.chunks.size() < GetChunkCount(volume.record.size_bytes())) {

@@ -42,6 +42,7 @@ class ClusterState {
   bool has_refused_foreign_node = false;
   absl::btree_map<NodeId, proto::NodeBoot> reported_boots;  // The latest from before the restore.
   SummaryChange summary_change = SummaryChange::kUrgent;    // Since it was last published.
+  absl::btree_set<VolumeId> snapshot_changes;               // For SnapshotService::ResumeMarkers.
 
   NodeState* FindNode(NodeId id) const;
   VolumeState* FindVolume(VolumeId id) const;

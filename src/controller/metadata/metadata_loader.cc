@@ -20,9 +20,12 @@ Result<uint64_t> LoadSingleton(const StoredValue& stored, SingletonState<Record>
 
 Result<uint64_t> LoadCluster(const StoredValue& stored, ClusterState& state) {
   CLEAT_ASSIGN_OR_RETURN(const uint64_t version, LoadSingleton(stored, state.cluster));
-  if (state.cluster.record.format_version() != kMetadataFormatVersion) {
-    return Status(StatusCode::kUnsupportedVersion, "the metadata has format version {}, not {}",
-                  state.cluster.record.format_version(), kMetadataFormatVersion);
+  if (state.cluster.record.format_version() != kMetadataFormatVersion &&
+      state.cluster.record.format_version() != kSnapshotMetadataFormatVersion) {
+    return Status(StatusCode::kUnsupportedVersion,
+                  "the metadata has format version {}, not {} or {}",
+                  state.cluster.record.format_version(), kMetadataFormatVersion,
+                  kSnapshotMetadataFormatVersion);
   }
   state.forced_recovery_version = state.cluster.record.forced_recovery_version();
   state.restore_versions.insert(state.cluster.record.restore_version());

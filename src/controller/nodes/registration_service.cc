@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.h"
 #include "controller/metadata/cluster_history.h"
+#include "controller/metadata/metadata_keys.h"
 #include "controller/nodes/disk_history.h"
 #include "controller/nodes/heartbeat_service.h"
 #include "controller/nodes/peer_positions.h"
@@ -119,6 +120,7 @@ proto::NodeRecord MakeRecord(const ClusterState& state, const NodeState* node,
   record.set_node_id(ComputeNodeId(identity.node_name()).value);
   record.set_name(identity.node_name());
   record.set_rack(request.rack());
+  record.set_supports_snapshots(request.supports_snapshots());
   record.set_address(request.address());
   record.set_shard_count(request.has_one_shard() ? 1 : identity.shard_count());
   const uint64_t restore_version = state.cluster.record.restore_version();
@@ -261,6 +263,11 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
                                                    proto::RegisterRequest request,
                                                    PeerIdentity peer) {
   CLEAT_CO_RETURN_IF_ERROR(ValidateRequest(request));
+  if (!request.supports_snapshots() &&
+      context.state.cluster.record.format_version() >= kSnapshotMetadataFormatVersion) {
+    co_return Status(StatusCode::kUnsupportedVersion,
+                     "the cluster uses snapshots, so a chunkserver needs release 0.3.0 or later");
+  }
   const NodeId id = ComputeNodeId(request.identity().node_name());
   CLEAT_CO_RETURN_IF_ERROR(
       CheckNodeRequest(context, history, peer, id, request.identity().cluster_id(),

@@ -8,6 +8,7 @@
 #include "controller/placement/chunk_transitions.h"
 #include "controller/restore/replica_survey.h"
 #include "controller/restore/restored_replicas.h"
+#include "controller/snapshots/snapshot_records.h"
 #include "controller/volumes/volume_service.h"
 #include "controller/volumes/witness_service.h"
 
@@ -181,11 +182,27 @@ proto::ForcedRecoveryPlan::Chunk PlanMergeWithout(const ChunkState& chunk, uint8
   return entry;
 }
 
-// With no `chunk_indexes`, only lists the chunks.
-Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreVerifier& verifier,
-                                                VolumeState& volume,
-                                                const proto::ForceRecoveryRequest& request,
-                                                RecoveryScope scope, const ReplicaSurvey& survey) {
+// X9. Lists the snapshots after `intact_id` in `plan`. Returns the volume's record without them, if
+// that differs. Restored metadata may lack snapshots.
+std::optional<proto::VolumeRecord> PlanSnapshotLoss(const ClusterState& state,
+                                                    const VolumeState& volume, SnapshotId intact_id,
+                                                    proto::ForcedRecoveryPlan& plan) {
+  proto::VolumeRecord record = volume.record;
+  if (record.snapshot_id() == 0 && record.volume_id() >= state.cluster.record.restore_version())
+    return std::nullopt;
+  for (const proto::Snapshot& snapshot : record.snapshots()) {
+    if (snapshot.snapshot_id() > intact_id) plan.add_lost_snapshots(snapshot.name());
+  }
+  if (!RemoveSnapshotsAfter(record, intact_id)) return std::nullopt;
+  return record;
+}
+
+// With no `chunk_indexes`, only lists the chunks. If it sets `required_record`, it has changed
+// nothing: the caller must store that record first.
+Result<proto::ForcedRecoveryPlan> RecoverChunks(
+    LeaderContext& context, RestoreVerifier& verifier, VolumeState& volume,
+    const proto::ForceRecoveryRequest& request, RecoveryScope scope, const ReplicaSurvey& survey,
+    std::optional<proto::VolumeRecord>& required_record) {
   const absl::btree_set<uint64_t> accepted(request.chunk_indexes().begin(),
                                            request.chunk_indexes().end());
   const absl::btree_set<std::string> discarded_nodes(request.discarded_nodes().begin(),
@@ -194,10 +211,18 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
   proto::ForcedRecoveryPlan plan;
   plan.set_volume_id(volume.record.volume_id());
   absl::btree_map<uint64_t, Recovery> recoveries;
+  SnapshotId intact_snapshot_id = kMaxSnapshotId;
+  const auto limit_snapshots = [&](const ChunkState& chunk, std::span<const ReplicaId> sources) {
+    if (!accepted.empty() && !accepted.contains(chunk.record.chunk.index)) return;
+    if (CLEAT_MUTATION("forced_recovery_keeps_snapshots")) return;
+    intact_snapshot_id = std::min(intact_snapshot_id, survey.FindIntactSnapshotId(chunk, sources));
+  };
   for (ChunkState& chunk : volume.chunks) {
     if (!IsRecoverable(verifier, chunk)) continue;
     if (const auto lost = FindMemberToAbandon(chunk); lost && !FindSoleSurvivor(chunk)) {
       const auto& entry = *plan.add_chunks() = PlanMergeWithout(chunk, *lost, retaining_nodes);
+      limit_snapshots(chunk, std::array{chunk.record.replicas[(*lost + 1) % kReplicaCount].id,
+                                        chunk.record.replicas[(*lost + 2) % kReplicaCount].id});
       if (!accepted.contains(entry.index())) continue;
       if (!entry.refusal().empty()) return Status(StatusCode::kConflict, "{}", entry.refusal());
       recoveries[entry.index()] = {.chunk = &chunk, .abandoned_index = lost};
@@ -219,17 +244,21 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
       if (accepted.contains(entry.index())) recoveries[entry.index()] = {.chunk = &chunk};
       continue;
     }
+    limit_snapshots(chunk, std::array{source.replica_id});
     if (source.blocking_node != nullptr) SetRefusal(*source.blocking_node, source.obstacle, entry);
     if (!accepted.contains(entry.index())) continue;
     if (!entry.refusal().empty()) return Status(StatusCode::kConflict, "{}", entry.refusal());
     CLEAT_ASSIGN_OR_RETURN(const Copyset copyset, CheckRecovery(context, chunk, source));
     recoveries.emplace(entry.index(), Recovery{&chunk, source, copyset});
   }
+  auto record = PlanSnapshotLoss(context.state, volume, intact_snapshot_id, plan);
   if (recoveries.empty()) return plan;
   if (volume.pending_chunk_write_count > 0) {
     return Status(StatusCode::kUnavailable, "a chunk of volume {} is being changed",
                   request.name());
   }
+  required_record = std::move(record);
+  if (required_record) return plan;
   // Nothing fails from here on, so a refusal has changed no chunk.
   FenceOtherChunks(context, volume, recoveries);
   for (const auto& [index, recovery] : recoveries) RecoverChunk(context, recovery);
@@ -259,8 +288,14 @@ Task<Result<proto::ForcedRecoveryPlan>> ForceRecovery(LeaderContext& context,
     co_return Status(StatusCode::kConflict, "volume {} has ID {}, not {}", request.name(), id,
                      request.volume_id());
   }
-  Result<proto::ForcedRecoveryPlan> plan =
-      RecoverChunks(context, verifier, *volume, request, scope, survey);
+  std::optional<proto::VolumeRecord> record;
+  auto plan = RecoverChunks(context, verifier, *volume, request, scope, survey, record);
+  while (record) {
+    co_await context.writer.WriteVolume(*std::exchange(record, std::nullopt));
+    CLEAT_CO_ASSIGN_OR_RETURN(volume, FindWritableVolume(context, request.name()));
+    if (volume->GetId() != id) co_return Status(StatusCode::kNotFound, "the volume was deleted");
+    plan = RecoverChunks(context, verifier, *volume, request, scope, survey, record);
+  }
   for (; volume != nullptr && volume->pending_chunk_write_count > 0;
        volume = context.state.FindVolume(id)) {
     co_await context.transactions.WaitForCommit();

@@ -75,7 +75,9 @@ Task<> ReplicaSurvey::QueryNode(NodeState& node, proto::ReplicaLogsRequest reque
            {replica.replica_id()},
            {replica.started_epoch(), replica.checkpoint_seq(), *runs, replica.stable_epoch()},
            replica.is_damaged(),
-           replica.floor_seq()});
+           replica.floor_seq(),
+           replica.checkpoint_snapshot_id(),
+           replica.prefix_snapshot_id()});
     }
   }
   answers_[node.id] = std::move(answer);
@@ -100,6 +102,27 @@ std::optional<Epoch> ReplicaSurvey::FindStartedEpoch(const ChunkState& chunk, ui
       std::ranges::find(replicas, chunk.record.replicas[index].id, &AttachedReplica::id);
   if (replica == replicas.end() || replica->is_damaged) return std::nullopt;
   return replica->log.started_epoch;
+}
+
+SnapshotId ReplicaSurvey::FindIntactSnapshotId(const ChunkState& chunk,
+                                               std::span<const ReplicaId> sources) const {
+  const auto surveyed = chunks_.find(chunk.record.chunk);
+  if (surveyed == chunks_.end()) return 0;
+  SnapshotId id = 0;
+  const AttachedReplica* other = nullptr;
+  for (const AttachedReplica& replica : surveyed->second.replicas) {
+    if (std::ranges::count(sources, replica.id) == 0) continue;
+    // A later epoch may have replaced records that were not stable, and made the cut at another
+    // seq.
+    const bool is_current =
+        !chunk.record.is_unverified && replica.log.started_epoch == chunk.record.epoch;
+    id = std::max(id, is_current ? replica.prefix_snapshot_id : replica.checkpoint_snapshot_id);
+    if (other != nullptr && other->log.started_epoch == replica.log.started_epoch) {
+      id = std::max(id, std::min(other->prefix_snapshot_id, replica.prefix_snapshot_id));
+    }
+    other = &replica;
+  }
+  return id;
 }
 
 Result<RecoverySource> ReplicaSurvey::SelectSource(

@@ -36,6 +36,9 @@ class ReplicaSurvey {
                                       const absl::btree_set<std::string>& discarded_nodes) const;
   // Returns nothing unless the member's node has listed its replica as intact.
   std::optional<Epoch> FindStartedEpoch(const ChunkState& chunk, uint8_t index) const;
+  // X9. Returns the last snapshot that `sources` are known to hold as it was completed.
+  SnapshotId FindIntactSnapshotId(const ChunkState& chunk,
+                                  std::span<const ReplicaId> sources) const;
 
  private:
   struct AttachedReplica {
@@ -44,6 +47,8 @@ class ReplicaSurvey {
     LogSummary log;
     bool is_damaged = false;
     Seq floor_seq = 0;
+    SnapshotId checkpoint_snapshot_id = 0;
+    SnapshotId prefix_snapshot_id = 0;
   };
 
   struct SurveyedChunk {

@@ -11,6 +11,7 @@
 #include "controller/placement/chunk_rules.h"
 #include "controller/placement/placement.h"
 #include "controller/placement/unusable_primaries.h"
+#include "controller/snapshots/snapshot_records.h"
 #include "controller/volumes/witness_service.h"
 #include "controller/volumes/writer_epochs.h"
 #include "rpc/heartbeat_methods.h"
@@ -50,13 +51,6 @@ Result<VolumeState*> FindVolume(ClusterState& state, std::string_view name) {
   }
   VolumeState* volume = state.FindVolumeByName(name);
   if (volume == nullptr) return Status(StatusCode::kNotFound, "volume {} does not exist", name);
-  return volume;
-}
-
-Result<VolumeState*> FindPermittedVolume(ClusterState& state, std::string_view name,
-                                         const PeerIdentity& peer) {
-  CLEAT_ASSIGN_OR_RETURN(VolumeState* const volume, FindVolume(state, name));
-  CLEAT_RETURN_IF_ERROR(CheckVolumeAccess(peer, volume->GetId()));
   return volume;
 }
 
@@ -301,6 +295,10 @@ Task<Result<VolumeId>> StoreNewVolume(LeaderContext& context, proto::CreateVolum
 }
 
 Status CheckNotInUse(const LeaderContext& context, const VolumeState& volume) {
+  if (!volume.record.snapshots().empty()) {
+    return {StatusCode::kConflict, "volume {} has {} snapshots; delete them, or pass --force",
+            volume.record.name(), volume.record.snapshots_size()};
+  }
   std::vector<std::string> users = context.volume_users.List(volume.GetId(), context.Now());
   if (const size_t user_count = users.size(); user_count > 0) {
     users.resize(std::min(user_count, kMaxListedUsers));
@@ -425,6 +423,13 @@ absl::btree_set<uint64_t> HandleUnansweredChunks(LeaderContext& context, VolumeS
 
 }  // namespace
 
+Result<VolumeState*> FindPermittedVolume(ClusterState& state, std::string_view name,
+                                         const PeerIdentity& peer) {
+  CLEAT_ASSIGN_OR_RETURN(VolumeState* const volume, FindVolume(state, name));
+  CLEAT_RETURN_IF_ERROR(CheckVolumeAccess(peer, volume->GetId()));
+  return volume;
+}
+
 Result<VolumeState*> FindWritableVolume(LeaderContext& context, std::string_view name) {
   CLEAT_RETURN_IF_ERROR(context.CheckCanChangeMetadata());
   CLEAT_ASSIGN_OR_RETURN(VolumeState* const volume, FindVolume(context.state, name));
@@ -543,6 +548,14 @@ Result<proto::VolumeInfo> DescribeVolume(ClusterState& state, std::string_view n
 
 Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVerifier& verifier,
                                              proto::OpenVolumeRequest request, PeerIdentity peer) {
+  std::optional<std::string> snapshot_name;
+  if (const size_t separator = request.name().find('@'); separator != std::string::npos) {
+    if (request.as_writer()) {
+      co_return Status(StatusCode::kReadOnly, "a snapshot can only be opened read-only");
+    }
+    snapshot_name = request.name().substr(separator + 1);
+    request.mutable_name()->resize(separator);
+  }
   if (request.as_writer()) {
     if (!kWriters.Contains(peer.role)) {
       co_return Status(StatusCode::kPermissionDenied,
@@ -560,10 +573,24 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVeri
     co_return Status(StatusCode::kUnavailable, "volume {} is being resized", request.name());
   }
   CLEAT_CO_RETURN_IF_ERROR(verifier.CheckSizeIsKnown(*volume));
+  proto::Snapshot snapshot;
+  if (snapshot_name) {
+    CLEAT_CO_ASSIGN_OR_RETURN(snapshot, FindCompleteSnapshot(volume->record, *snapshot_name));
+  }
+  if (request.as_writer() && volume->record.snapshot_id() != 0 &&
+      !request.user().supports_snapshots()) {
+    co_return Status(StatusCode::kUnsupportedVersion,
+                     "volume {} has had snapshots, so its writer needs release 0.3.0 or later",
+                     request.name());
+  }
   if (request.has_user()) {
     context.volume_users.Record(volume->GetId(), request.user(), peer, context.Now());
   }
-  if (!request.as_writer()) co_return BuildRoutes(*volume, {});
+  if (!request.as_writer()) {
+    proto::VolumeRoutes routes = BuildRoutes(*volume, {});
+    if (snapshot_name) *routes.mutable_snapshot() = std::move(snapshot);
+    co_return routes;
+  }
   CLEAT_CO_RETURN_IF_ERROR(FindWritableVolume(context, request.name()));
   const VolumeId id = volume->GetId();
   const WriterEpoch writer_epoch = volume->record.writer_epoch() + 1;
@@ -576,6 +603,7 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVeri
   if (volume == nullptr) co_return Status(StatusCode::kNotFound, "the volume was deleted");
   proto::VolumeRoutes routes = BuildRoutes(*volume, {});
   routes.set_writer_epoch(writer_epoch);
+  routes.set_snapshot_id(volume->record.snapshot_id());
   routes.set_needs_size_check(request.obeys_size_check());
   routes.set_max_write_bytes(FindMaxWriteBytes(context.state));
   co_return routes;
@@ -633,6 +661,9 @@ Result<proto::VolumeRoutes> GetRoutes(LeaderContext& context, RestoreVerifier& v
     return Status(StatusCode::kTooLarge, "the request lists {} chunks", listed_count);
   }
   if (VolumeState* volume = state.FindVolume(id)) {
+    if (request.snapshot_id() != 0 && IsSnapshotDeleted(volume->record, request.snapshot_id())) {
+      return Status(StatusCode::kNotFound, "snapshot {} was deleted", request.snapshot_id());
+    }
     if (request.required_size_bytes() > volume->record.size_bytes()) {
       CLEAT_RETURN_IF_ERROR(verifier.CheckSizeIsKnown(*volume));
     }

@@ -10,6 +10,8 @@
 
 namespace cleat {
 
+Result<VolumeState*> FindPermittedVolume(ClusterState& state, std::string_view name,
+                                         const PeerIdentity& peer);
 // Fails with kUnavailable during another change. Several requests may resume after one commit, so
 // only one of them gets the volume.
 Result<VolumeState*> FindWritableVolume(LeaderContext& context, std::string_view name);

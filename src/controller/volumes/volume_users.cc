@@ -36,6 +36,7 @@ void AddOpenWriter(proto::VolumeRecord& volume, const proto::VolumeUser& user,
   proto::OpenWriter& writer = *writers.Add();
   writer.set_handle_id(user.handle_id());
   writer.set_writer_epoch(writer_epoch);
+  writer.set_supports_snapshots(user.supports_snapshots());
   writer.set_description(DescribeUser(user, peer));
 }
 

@@ -66,6 +66,7 @@ Task<Result<WriterEpoch>> QueryWriterEpoch(LeaderContext& context, ChunkId id) {
 void SetVolumeSize(proto::VolumeRecord& volume, uint64_t size_bytes,
                    std::optional<WriterEpoch> fenced_epoch) {
   volume.set_size_bytes(size_bytes);
+  if (volume.snapshot_id() != 0) volume.set_needs_snapshot_markers(true);
   if (!fenced_epoch || !HasCheckedEpochs(volume)) return;
   proto::CheckedEpochs& epochs = *volume.mutable_checked_epochs();
   epochs.set_base_epoch(std::max(epochs.base_epoch(), *fenced_epoch));

@@ -107,6 +107,36 @@ void HistoryChecker::CheckRead(Tick issue_tick, CellSpan span, std::string_view 
   }
 }
 
+void HistoryChecker::CheckSnapshot(Tick request_tick, Tick completion_tick,
+                                   const std::vector<Buffer>& regions, SnapshotId id) {
+  // The crash follows the issue of each write that it keeps, and precedes the effect of any other.
+  Tick earliest_crash = request_tick;
+  Tick latest_crash = completion_tick;
+  for (size_t index = 0; index < regions.size(); ++index) {
+    const CellSpan span = layout_.GetRegions()[index];
+    for (size_t cell = span.begin; cell < span.end; ++cell) {
+      const ByteRange range = layout_.GetCell(cell);
+      const std::string_view bytes =
+          regions[index].view().substr(range.offset - layout_.GetRange(span).offset, range.length);
+      const std::optional<Match> match = MatchCell(request_tick, cell, bytes);
+      if (!match) {
+        return verdict_.ReportViolation("wrong snapshot {}: {}", id,
+                                        DescribeMismatch(request_tick, cell, bytes));
+      }
+      if (match->lowest != nullptr && match->lowest == match->highest) {
+        earliest_crash = std::max(earliest_crash, match->lowest->issue_tick);
+      }
+      for (const WritePart* part : std::views::reverse(cell_histories_[cell])) {
+        if (part == match->highest) break;
+        latest_crash = std::min(latest_crash, part->applied_tick);
+      }
+      if (earliest_crash <= latest_crash) continue;
+      return verdict_.ReportViolation("no crash could have left snapshot {}, with {} at offset {}",
+                                      id, DescribeWrite(match->highest), range.offset);
+    }
+  }
+}
+
 size_t HistoryChecker::RecordForcedRecovery(uint64_t chunk_index, WriterEpoch min_writer_epoch,
                                             const SurvivorContents& survivor) {
   last_recovery_tick_ = ++tick_;

@@ -43,6 +43,7 @@ struct SurvivorContents {
 // - Once a writer has opened the volume, no write of an earlier one takes effect.
 // - A forced recovery fences the writer, keeps each write that its survivor has, and brings back no
 //   other.
+// - A snapshot holds a state that a crash could have left at one instant of its creation.
 //
 // Call each method at the moment of the event that it names.
 class HistoryChecker {
@@ -62,6 +63,10 @@ class HistoryChecker {
   Tick RecordReadIssued() { return ++tick_; }
   void CheckRead(Tick issue_tick, CellSpan span, std::string_view data,
                  std::string_view reader_name);
+
+  // `regions` has the contents of each region. The ticks are from RecordReadIssued.
+  void CheckSnapshot(Tick request_tick, Tick completion_tick, const std::vector<Buffer>& regions,
+                     SnapshotId id);
 
   // Two copies of the writes issued so far may be destroyed.
   void RecordLossOfTwoNodes() { last_loss_tick_ = ++tick_; }

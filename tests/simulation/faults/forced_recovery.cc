@@ -226,6 +226,7 @@ Task<Status> AbandonLostMembers(FaultContext& context, std::string volume_name) 
     if (!chunk.second_source().empty()) request.add_chunk_indexes(chunk.index());
   }
   if (volume_name == context.volume.name) ++context.volume.writer_count;  // It fences like one.
+  context.volume.may_lose_snapshots |= volume_name == context.volume.name;
   co_return (co_await administrator.Call(kForceRecovery, request)).status();
 }
 

@@ -42,7 +42,8 @@ void DeclareOptions(CLI::App& app, Arguments& arguments) {
   app.add_option("--mutation", arguments.mutation, "Enable a CLEAT_MUTATION");
   std::vector<std::string> fault_names = {
       std::string(kSingleFaultsName), std::string(kSlowestSurvivorName),
-      std::string(kForcedRecoveryName), std::string(kUnlimitedDamageName)};
+      std::string(kForcedRecoveryName), std::string(kUnlimitedDamageName),
+      std::string(kSnapshotsName)};
   for (const FaultType& type : ListFaultTypes()) fault_names.emplace_back(type.name);
   app.add_option("--faults", arguments.fault_names, "Use only these faults")
       ->delimiter(',')

@@ -104,6 +104,7 @@ SeedPlan DrawSeedPlan(Random& random, std::vector<std::string> fault_names) {
   SeedPlan plan = {.cluster = DrawClusterOptions(random),
                    .chunk_count = random.DrawChoice<uint64_t>({1, 1, 2, 2, 3, 4})};
   plan.initial_chunk_count = plan.chunk_count;
+  plan.takes_snapshots = std::erase(fault_names, kSnapshotsName) > 0;
   plan.layout = DrawLayout(random, plan.chunk_count);
   plan.workload = DrawWorkloadOptions(random);
   plan.network.latency.usual.max = random.DrawChoice<Duration>({100us, 100us, 1500us});
@@ -174,6 +175,7 @@ std::string DescribePlan(const SeedPlan& plan) {
       cluster.store.log_bytes / kKiB, cluster.store.cache_bytes / kKiB, plan.chunk_count,
       plan.layout.GetCellCount(), plan.fault_phase / 1ms);
   for (const WeightedFault& fault : plan.faults) text += fmt::format(" {}", fault.type->name);
+  if (plan.takes_snapshots) text += fmt::format(" {}", kSnapshotsName);
   if (plan.forces_recovery) text += fmt::format(" {}", kForcedRecoveryName);
   if (plan.has_unlimited_damage) text += fmt::format(" {}", kUnlimitedDamageName);
   return plan.checks_failover_bound ? fmt::format("{} {}", text, kSingleFaultsName) : text;

@@ -15,6 +15,8 @@ inline constexpr std::string_view kSlowestSurvivorName = "slowest_survivor";
 inline constexpr std::string_view kForcedRecoveryName = "forced_recovery";
 // In a list of faults, selects SeedPlan::has_unlimited_damage.
 inline constexpr std::string_view kUnlimitedDamageName = "unlimited_damage";
+// In a list of faults, selects SeedPlan::takes_snapshots. Alone, it keeps the seed's own faults.
+inline constexpr std::string_view kSnapshotsName = "snapshots";
 
 struct WeightedFault {
   const FaultType* type = nullptr;
@@ -38,6 +40,7 @@ struct SeedPlan {
   bool forces_recovery = false;
   // Any number of drives lose data. Answers must be right, but chunks may stay unavailable.
   bool has_unlimited_damage = false;
+  bool takes_snapshots = false;
   std::vector<WeightedFault> faults;
   Duration fault_phase{};
   Duration mean_fault_interval{};

@@ -7,6 +7,7 @@
 #include "base/test_hooks.h"
 #include "simulation/checks/drive_audit.h"
 #include "simulation/harness/simulation_log.h"
+#include "simulation/harness/snapshot_workload.h"
 #include "simulation/runner/lagging_survivor.h"
 #include "simulation/runner/seed_plan.h"
 
@@ -31,6 +32,7 @@ class SeedRun {
   // The clients' processes refer to the workload and the volume.
   ~SeedRun() {
     growth_ = {};
+    snapshot_operations_ = {};
     forced_recoveries_ = {};
     faults_.reset();
     for (Node* node : cluster_.ListAllNodes()) node->machine.CrashProcesses();
@@ -53,6 +55,7 @@ class SeedRun {
     CLEAT_RETURN_IF_ERROR(plan_.checks_failover_bound ? RunSingleFaults() : RunFaults());
     faults_->RepairAll();
     workload_->Stop();
+    snapshot_operations_ = {};
     if (plan_.has_unlimited_damage) return CheckRemainingData();
     const bool has_restored = faults_->restore.IsRunning() || faults_->restore.IsDone();
     // A restored chunk waits for all its members.
@@ -82,7 +85,16 @@ class SeedRun {
     CLEAT_RETURN_IF_ERROR(WaitUntilTruncatedFilesAreReplaced());
     CLEAT_RETURN_IF_ERROR(CheckHealth());
     CLEAT_RETURN_IF_ERROR(CheckReplicas());
+    if (snapshots_) CLEAT_RETURN_IF_ERROR(CheckSnapshots().WithContext("snapshots"));
     return CheckRepairsHadCause();
+  }
+
+  Status CheckSnapshots() {
+    CLEAT_RETURN_IF_ERROR(RetryWhileFull([&] {
+      return MakeCompletedTask(
+          cluster_.RunTask(snapshots_->CreateSnapshot(kProgressTimeout)).status());
+    }));
+    return cluster_.RunTask(snapshots_->CheckAllSnapshots(kProgressTimeout));
   }
 
   void LogClusterStatus() {
@@ -106,6 +118,11 @@ class SeedRun {
     if (plan_.initial_chunk_count < plan_.chunk_count) growth_ = GrowVolume();
     workload_.emplace(cluster_, *volume_, plan_.workload);
     faults_.emplace(cluster_, *workload_, *volume_, plan_.max_fault_duration);
+    if (plan_.takes_snapshots) {
+      snapshot_operations_ = snapshots_.emplace(cluster_, *volume_).RunOperations([this] {
+        if (random_.DrawBool()) workload_->StartBurst();
+      });
+    }
     if (plan_.has_unlimited_damage) faults_->damage_limit = DamageLimit::kAllNodes;
     // Some seeds have faults while the first primaries start.
     return random_.DrawBool(0.1) ? Status() : WaitUntilHealthy();
@@ -508,6 +525,8 @@ class SeedRun {
   std::optional<Workload> workload_;
   std::optional<FaultContext> faults_;
   RecordedClient* final_writer_ = nullptr;
+  std::optional<SnapshotWorkload> snapshots_;
+  Task<> snapshot_operations_;
   Task<> growth_;
   Task<> forced_recoveries_;
 };

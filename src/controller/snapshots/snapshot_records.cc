@@ -1,0 +1,108 @@
+#include "controller/snapshots/snapshot_records.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+#include "base/product_limits.h"
+#include "rpc/chunk_record.h"
+
+namespace cleat {
+namespace {
+
+SnapshotId GetMaxIntactSnapshotId(const proto::VolumeRecord& volume) {
+  return volume.has_max_intact_snapshot_id() ? volume.max_intact_snapshot_id() : kMaxSnapshotId;
+}
+
+void AddRecoveredSnapshot(proto::VolumeRecord& volume, SnapshotId id, uint64_t identity) {
+  std::string name = fmt::format("recovered-{}", id);
+  while (FindSnapshot(volume, name) != nullptr) name += '_';
+  spdlog::warn("the metadata lacked snapshot {} of volume {}; it is now named {}", id,
+               volume.name(), name);
+  proto::Snapshot& snapshot = *volume.add_snapshots();
+  snapshot.set_snapshot_id(id);
+  snapshot.set_name(std::move(name));
+  snapshot.set_identity(std::max<uint64_t>(identity, 1));
+  snapshot.set_size_bytes(volume.size_bytes());
+}
+
+}  // namespace
+
+SnapshotId GetPendingSnapshotId(const proto::VolumeRecord& volume) {
+  const auto last = volume.snapshots().rbegin();
+  return !volume.snapshots().empty() && IsPending(*last) ? last->snapshot_id() : 0;
+}
+
+const proto::Snapshot* FindSnapshot(const proto::VolumeRecord& volume, std::string_view name) {
+  const auto snapshot = std::ranges::find(volume.snapshots(), name, &proto::Snapshot::name);
+  return snapshot == volume.snapshots().end() ? nullptr : &*snapshot;
+}
+
+Result<proto::Snapshot> FindCompleteSnapshot(const proto::VolumeRecord& volume,
+                                             std::string_view name) {
+  CLEAT_RETURN_IF_ERROR(ValidateName("snapshot", name));
+  const proto::Snapshot* snapshot = FindSnapshot(volume, name);
+  if (snapshot != nullptr && !IsPending(*snapshot)) return *snapshot;
+  return Status(StatusCode::kNotFound, "snapshot {}@{} does not exist", volume.name(), name);
+}
+
+bool IsSnapshotDeleted(const proto::VolumeRecord& volume, SnapshotId id) {
+  if (id > volume.snapshot_id()) return id > GetMaxIntactSnapshotId(volume);
+  return !std::ranges::binary_search(volume.snapshots(), id, {}, &proto::Snapshot::snapshot_id);
+}
+
+SnapshotTable BuildSnapshotTable(const proto::VolumeRecord& volume) {
+  SnapshotTable table;
+  SnapshotId first_id = 1;
+  const auto delete_below = [&](SnapshotId id) {
+    const auto deleted = first_id < id ? SnapshotIdRange{first_id, id - 1} : SnapshotIdRange();
+    table.Apply(MakeSnapshotMarker({}, volume.snapshot_id(), deleted));
+    first_id = id + 1;
+  };
+  for (const proto::Snapshot& snapshot : volume.snapshots()) delete_below(snapshot.snapshot_id());
+  delete_below(volume.snapshot_id() + 1);
+  return table;
+}
+
+bool RemoveSnapshots(proto::VolumeRecord& volume, SnapshotIdRange ids) {
+  auto& snapshots = *volume.mutable_snapshots();
+  const auto first =
+      std::ranges::lower_bound(snapshots, ids.first, {}, &proto::Snapshot::snapshot_id);
+  const auto end = std::ranges::upper_bound(snapshots, ids.last, {}, &proto::Snapshot::snapshot_id);
+  if (first >= end) return false;
+  snapshots.erase(first, end);
+  volume.set_needs_snapshot_markers(true);
+  return true;
+}
+
+bool RemoveSnapshotsAfter(proto::VolumeRecord& volume, SnapshotId max_intact_id) {
+  const bool is_recorded =
+      volume.has_max_intact_snapshot_id() && volume.max_intact_snapshot_id() <= max_intact_id;
+  if (!is_recorded) volume.set_max_intact_snapshot_id(max_intact_id);
+  volume.set_needs_snapshot_markers(true);  // A source may lack a deletion too.
+  return RemoveSnapshots(volume, {max_intact_id + 1, kMaxSnapshotId}) || !is_recorded;
+}
+
+void ApplyReportedSnapshots(proto::VolumeRecord& volume, const SnapshotTable& reported,
+                            uint64_t first_identity) {
+  const SnapshotTable marked = BuildSnapshotTable(volume);
+  for (const RecordHeader& marker : marked.ListMissingMarkers({}, reported)) {
+    RemoveSnapshots(volume, marker.GetDeletedSnapshots());
+  }
+  if (GetPendingSnapshotId(volume) != 0) {
+    volume.mutable_snapshots()->rbegin()->set_size_bytes(volume.size_bytes());
+  }
+  const SnapshotId max_id = GetMaxIntactSnapshotId(volume);
+  for (const SnapshotIdRange& ids : reported.ListLiveIds()) {
+    for (SnapshotId id = std::max(ids.first, volume.snapshot_id() + 1);
+         id <= std::min(ids.last, max_id) && volume.snapshots_size() < kMaxSnapshotsPerVolume;
+         ++id) {
+      AddRecoveredSnapshot(volume, id, first_identity++);
+    }
+  }
+  volume.set_snapshot_id(reported.GetLatestId());
+  volume.clear_max_intact_snapshot_id();
+  volume.set_needs_snapshot_markers(BuildSnapshotTable(volume) != marked);
+}
+
+}  // namespace cleat

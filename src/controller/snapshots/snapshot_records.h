@@ -1,0 +1,33 @@
+#pragma once
+
+// Pure functions on the snapshots in a volume's record.
+
+#include "replication/snapshot_table.h"
+#include "rpc/metadata.pb.h"
+
+namespace cleat {
+
+inline bool IsPending(const proto::Snapshot& snapshot) { return snapshot.size_bytes() == 0; }
+// Returns zero if no snapshot is pending.
+SnapshotId GetPendingSnapshotId(const proto::VolumeRecord& volume);
+// Returns null if there is none. The result may be pending.
+const proto::Snapshot* FindSnapshot(const proto::VolumeRecord& volume, std::string_view name);
+// Fails with kNotFound unless the snapshot is complete.
+Result<proto::Snapshot> FindCompleteSnapshot(const proto::VolumeRecord& volume,
+                                             std::string_view name);
+bool IsSnapshotDeleted(const proto::VolumeRecord& volume, SnapshotId id);
+// Returns what every chunk must have logged.
+SnapshotTable BuildSnapshotTable(const proto::VolumeRecord& volume);
+
+// Each returns whether it changed `volume`.
+bool RemoveSnapshots(proto::VolumeRecord& volume, SnapshotIdRange ids);
+// X9. For a forced recovery, whose sources may lack the writes of snapshots after `max_intact_id`.
+bool RemoveSnapshotsAfter(proto::VolumeRecord& volume, SnapshotId max_intact_id);
+
+// X7. Every chunk has logged BuildSnapshotTable(volume), and `reported` is the union of their
+// tables. Completes the pending snapshot. Restored metadata also gains the snapshots that were
+// created after its backup, with identities from `first_identity` on, and loses the deleted ones.
+void ApplyReportedSnapshots(proto::VolumeRecord& volume, const SnapshotTable& reported,
+                            uint64_t first_identity);
+
+}  // namespace cleat

@@ -1,0 +1,190 @@
+#include "controller/snapshots/snapshot_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "controller/metadata/metadata_keys.h"
+#include "controller/snapshots/snapshot_records.h"
+#include "controller/volumes/volume_service.h"
+#include "rpc/snapshot_methods.h"
+
+namespace cleat {
+namespace {
+
+// Shorter than a client's attempt, so that no snapshot begins after its requester has given up.
+constexpr Duration kSnapshotStartTimeout = 1500ms;
+constexpr Duration kSnapshotPollInterval = 2ms;
+
+Status MakeVolumeDeletedError() { return {StatusCode::kNotFound, "the volume was deleted"}; }
+
+Status MakeNotCreatedError(const proto::CreateSnapshotRequest& request,
+                           const SnapshotMarker& marker) {
+  return {StatusCode::kCancelled, "snapshot {}@{} was not created: {}", request.volume_name(),
+          request.name(), marker.DescribeDelay()};
+}
+
+Status CheckCanAddSnapshot(const VolumeState& volume) {
+  const proto::VolumeRecord& record = volume.record;
+  if (record.snapshots_size() >= kMaxSnapshotsPerVolume) {
+    return {StatusCode::kTooLarge,
+            "volume {} has {} snapshots, which is the limit; delete one first", record.name(),
+            record.snapshots_size()};
+  }
+  if (record.snapshot_id() >= kMaxSnapshotId) {
+    return {StatusCode::kTooLarge, "volume {} has used all snapshot IDs", record.name()};
+  }
+  if (!record.open_writers().empty() && !record.open_writers().rbegin()->supports_snapshots() &&
+      record.snapshot_id() == 0) {
+    return {StatusCode::kUnsupportedVersion,
+            "volume {} was opened by {} before it or the controllers were upgraded; open it again "
+            "with release 0.3.0 or later",
+            record.name(), record.open_writers().rbegin()->description()};
+  }
+  for (const ChunkState& chunk : volume.chunks) {
+    for (const NodeState* node : std::span(chunk.nodes).first(kReplicaCount)) {
+      if (node == nullptr || !node->is_up || !node->IsFull()) continue;
+      return {StatusCode::kNoSpace, "node {}, which holds chunk {}, is low on space",
+              node->record.name(), chunk.record.chunk.index};
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+void SnapshotService::ResumeMarkers() {
+  for (const VolumeId id : std::exchange(context_.state.snapshot_changes, {})) {
+    GetMarker(id).HandleRecordChange();
+  }
+}
+
+Task<Result<proto::Snapshot>> SnapshotService::CreateSnapshot(proto::CreateSnapshotRequest request,
+                                                              PeerIdentity peer) {
+  CLEAT_CO_RETURN_IF_ERROR(ValidateName("snapshot", request.name()));
+  if (request.identity() == 0) co_return Status(StatusCode::kInvalidArgument, "identity is zero");
+  CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* volume,
+                            FindPermittedVolume(context_.state, request.volume_name(), peer));
+  const VolumeId volume_id = volume->GetId();
+  CLEAT_CO_RETURN_IF_ERROR(co_await EnableSnapshots());
+  CLEAT_CO_ASSIGN_OR_RETURN(const SnapshotId id, co_await StoreSnapshot(volume_id, request));
+  while ((volume = context_.state.FindVolume(volume_id)) != nullptr) {
+    const proto::Snapshot* snapshot = FindSnapshot(volume->record, request.name());
+    if (snapshot == nullptr || snapshot->snapshot_id() != id) {
+      co_return MakeNotCreatedError(request, GetMarker(volume_id));
+    }
+    if (!IsPending(*snapshot)) co_return *snapshot;
+    co_await context_.transactions.WaitForCommit();
+  }
+  co_return MakeVolumeDeletedError();
+}
+
+Task<Result<proto::SnapshotList>> SnapshotService::ListSnapshots(
+    proto::ListSnapshotsRequest request, PeerIdentity peer) {
+  for (const Instant deadline = context_.Now() + kSnapshotStartTimeout;;) {
+    CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* volume,
+                              FindPermittedVolume(context_.state, request.volume_name(), peer));
+    const VolumeId id = volume->GetId();
+    const bool is_restored = id.value < context_.state.cluster.record.restore_version();
+    if (is_restored && !GetMarker(id).HasSurveyedChunks() && context_.Now() < deadline) {
+      co_await Sleep(context_.runtime.clock, kSnapshotPollInterval);
+      continue;
+    }
+    proto::SnapshotList list;
+    list.set_volume_id(id.value);
+    for (const proto::Snapshot& snapshot : volume->record.snapshots()) {
+      if (!IsPending(snapshot)) *list.add_snapshots() = snapshot;
+    }
+    co_return list;
+  }
+}
+
+Task<Result<Empty>> SnapshotService::DeleteSnapshot(proto::DeleteSnapshotRequest request,
+                                                    PeerIdentity peer) {
+  const VolumeId id{request.volume_id()};
+  CLEAT_CO_RETURN_IF_ERROR(CheckVolumeAccess(peer, id));
+  const VolumeState* volume = nullptr;
+  while ((volume = context_.state.FindVolume(id)) != nullptr &&
+         (volume->has_pending_write || volume->is_being_deleted)) {
+    co_await context_.transactions.WaitForCommit();
+  }
+  CLEAT_CO_RETURN_IF_ERROR(context_.CheckCanChangeMetadata());
+  if (volume == nullptr) co_return MakeVolumeDeletedError();
+  proto::VolumeRecord record = volume->record;
+  if (RemoveSnapshots(record, {request.snapshot_id(), request.snapshot_id()})) {
+    spdlog::info("deleting snapshot {} of volume {}", request.snapshot_id(), record.name());
+    co_await context_.writer.WriteVolume(std::move(record));
+    ResumeMarkers();
+  }
+  co_return Empty{};
+}
+
+SnapshotMarker& SnapshotService::GetMarker(VolumeId id) {
+  if (!markers_.contains(id)) {
+    std::erase_if(markers_, [this](const auto& entry) {
+      return context_.state.FindVolume(entry.first) == nullptr;
+    });
+  }
+  return markers_.try_emplace(id, context_, verifier_, id).first->second;
+}
+
+Task<Status> SnapshotService::EnableSnapshots() {
+  ClusterState& state = context_.state;
+  if (state.cluster.record.format_version() >= kSnapshotMetadataFormatVersion) co_return Status();
+  const Semaphore::Permit lock = co_await state.cluster.write_lock.Acquire();
+  CLEAT_CO_RETURN_IF_ERROR(context_.CheckCanChangeMetadata());
+  for (const NodeState* node : state.GetNodes()) {
+    // A leader of release 0.2.0 has not stored the flag. Direct handovers came in the same release.
+    if (node->IsRemoved() || node->record.supports_snapshots() ||
+        node->session.stats.can_hand_over_directly())
+      continue;
+    co_return Status(
+        node->is_up ? StatusCode::kUnsupportedVersion : StatusCode::kUnavailable,
+        "snapshots need release 0.3.0 or later on every node; upgrade, start or remove node {}",
+        node->record.name());
+  }
+  proto::ClusterRecord cluster = state.cluster.record;
+  cluster.set_format_version(kSnapshotMetadataFormatVersion);
+  co_await context_.writer.WriteCluster(std::move(cluster));
+  co_return Status();
+}
+
+Task<Result<SnapshotId>> SnapshotService::StoreSnapshot(
+    VolumeId volume_id, const proto::CreateSnapshotRequest& request) {
+  const VolumeState* volume = nullptr;
+  for (const Instant deadline = context_.Now() + kSnapshotStartTimeout;;) {
+    CLEAT_CO_RETURN_IF_ERROR(context_.CheckCanChangeMetadata());
+    volume = context_.state.FindVolume(volume_id);
+    if (volume == nullptr || volume->is_being_deleted) co_return MakeVolumeDeletedError();
+    const SnapshotMarker& marker = GetMarker(volume_id);
+    if (const proto::Snapshot* existing = FindSnapshot(volume->record, request.name())) {
+      if (existing->identity() == request.identity()) co_return existing->snapshot_id();
+      co_return Status(StatusCode::kAlreadyExists, "snapshot {}@{} already exists",
+                       request.volume_name(), request.name());
+    }
+    if (marker.HasTimedOut(request.identity())) co_return MakeNotCreatedError(request, marker);
+    if (marker.HasSurveyedChunks() && !volume->has_pending_write &&
+        GetPendingSnapshotId(volume->record) == 0)
+      break;
+    if (context_.Now() >= deadline) {
+      CLEAT_CO_RETURN_IF_ERROR(verifier_.CheckSizeIsKnown(*volume));
+      co_return Status(StatusCode::kUnavailable, "{}", marker.DescribeDelay());
+    }
+    co_await Sleep(context_.runtime.clock, kSnapshotPollInterval);
+  }
+  CLEAT_CO_RETURN_IF_ERROR(CheckCanAddSnapshot(*volume));
+  proto::VolumeRecord record = volume->record;
+  // Each ID takes a transaction, so the term also exceeds the IDs that restored metadata lacks.
+  const SnapshotId id = std::max(record.snapshot_id() + 1, context_.term);
+  record.set_snapshot_id(id);
+  record.set_needs_snapshot_markers(true);
+  proto::Snapshot& snapshot = *record.add_snapshots();
+  snapshot.set_snapshot_id(id);
+  snapshot.set_name(request.name());
+  snapshot.set_identity(request.identity());
+  snapshot.set_creation_time_seconds(request.creation_time_seconds());
+  spdlog::info("creating snapshot {}@{} with ID {}", record.name(), request.name(), id);
+  co_await context_.writer.WriteVolume(std::move(record));
+  ResumeMarkers();
+  co_return id;
+}
+
+}  // namespace cleat

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include "controller/snapshots/snapshot_marker.h"
+
+namespace cleat {
+
+// The leader's handlers of the methods in rpc/snapshot_methods.h. Not thread-safe.
+class SnapshotService {
+ public:
+  SnapshotService(LeaderContext& context, RestoreVerifier& verifier)
+      : context_(context), verifier_(verifier) {}
+
+  // Call periodically. Continues the changes of an earlier leader, a resize or a forced recovery.
+  void ResumeMarkers();
+
+  Task<Result<proto::Snapshot>> CreateSnapshot(proto::CreateSnapshotRequest request,
+                                               PeerIdentity peer);
+  Task<Result<proto::SnapshotList>> ListSnapshots(proto::ListSnapshotsRequest request,
+                                                  PeerIdentity peer);
+  Task<Result<Empty>> DeleteSnapshot(proto::DeleteSnapshotRequest request, PeerIdentity peer);
+
+ private:
+  SnapshotMarker& GetMarker(VolumeId id);
+  // X10. Raises the metadata's format version, once every node is upgraded.
+  Task<Status> EnableSnapshots();
+  // X1. Returns the ID of the requested snapshot, which may be pending.
+  Task<Result<SnapshotId>> StoreSnapshot(VolumeId volume_id,
+                                         const proto::CreateSnapshotRequest& request);
+
+  LeaderContext& context_;
+  RestoreVerifier& verifier_;
+  std::map<VolumeId, SnapshotMarker> markers_;
+};
+
+}  // namespace cleat

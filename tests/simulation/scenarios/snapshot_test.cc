@@ -1,0 +1,171 @@
+// Snapshots (X1 to X10). SnapshotWorkload checks the contents of each one that it reads.
+
+#include "client/snapshot_requests.h"
+#include "rpc/routing_methods.h"
+#include "simulation/checks/drive_audit.h"
+#include "simulation/harness/message_decoding.h"
+#include "simulation/harness/snapshot_workload.h"
+#include "simulation/scenarios/scenario_test.h"
+
+namespace cleat {
+namespace {
+
+class SnapshotTest : public ScenarioTest {
+ protected:
+  void SetUp() override {
+    StartCluster({.controller_count = 2}, /*cell_count=*/4, 4 * kKiB, 2 * kChunkBytes);
+    snapshots_.emplace(*cluster, *volume);
+    writer_ = &OpenClient(AccessMode::kWriter);
+  }
+
+  void WriteCells() { ASSERT_TRUE(IsOk(cluster->RunTask(writer_->Write({0, 2})))); }
+
+  SnapshotId WriteAndCreateSnapshot() {
+    WriteCells();
+    const Result<SnapshotId> id = cluster->RunTask(snapshots_->CreateSnapshot());
+    EXPECT_TRUE(IsOk(id.status()));
+    return id.ok() ? *id : 0;
+  }
+
+  std::vector<SnapshotId> ListSnapshotIds() {
+    proto::ListSnapshotsRequest request;
+    request.set_volume_name(volume->name);
+    const auto list = cluster->RunTask(GetAdministrator().Call(kListSnapshots, request));
+    std::vector<SnapshotId> ids;
+    for (const proto::Snapshot& snapshot : list->snapshots()) ids.push_back(snapshot.snapshot_id());
+    return ids;
+  }
+
+  void DropMarkers() {
+    cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& message) {
+      return MatchMessage(message, kMarkSnapshots) ? FilterAction::kDrop : FilterAction::kDeliver;
+    });
+  }
+
+  // Returns once the snapshot is pending. It stays so until the message filter is removed.
+  Task<Result<SnapshotId>> StartPendingSnapshot() {
+    DropMarkers();
+    Task<Result<SnapshotId>> creation = snapshots_->CreateSnapshot();
+    simulation.RunFor(500ms);
+    EXPECT_FALSE(creation.IsDone());
+    return creation;
+  }
+
+  Status OpenAsEarlierRelease() {
+    proto::OpenVolumeRequest request;
+    request.set_name(volume->name);
+    request.set_as_writer(true);
+    request.mutable_user()->set_handle_id(1);
+    return cluster->RunTask(GetAdministrator().Call(kOpenVolume, request)).status();
+  }
+
+  void CheckSnapshots() { EXPECT_TRUE(IsOk(cluster->RunTask(snapshots_->CheckAllSnapshots()))); }
+
+  std::optional<SnapshotWorkload> snapshots_;
+  RecordedClient* writer_ = nullptr;
+};
+
+TEST_F(SnapshotTest, LimitIsEnforcedUntilASnapshotIsDeleted) {
+  for (int count = 0; count < kMaxSnapshotsPerVolume; ++count) WriteAndCreateSnapshot();
+  EXPECT_EQ(cluster->RunTask(snapshots_->CreateSnapshot()).status().code(), StatusCode::kTooLarge);
+  ASSERT_TRUE(IsOk(cluster->RunTask(snapshots_->DeleteSnapshot(ListSnapshotIds().at(100)))));
+  WriteAndCreateSnapshot();
+  CheckSnapshots();
+}
+
+TEST_F(SnapshotTest, NewLeaderCompletesAPendingSnapshot) {
+  WriteAndCreateSnapshot();
+  std::ignore = StartPendingSnapshot();
+  for (Node* node : cluster->ListNodes(NodeKind::kController)) {
+    node->machine.CrashProcesses();
+    cluster->StartNode(*node);
+  }
+  cluster->SetMessageFilter(nullptr);
+  simulation.RunFor(15s);
+  EXPECT_EQ(ListSnapshotIds().size(), 2);
+}
+
+TEST_F(SnapshotTest, PendingSnapshotIncludesAResize) {
+  WriteAndCreateSnapshot();
+  Task<Result<SnapshotId>> creation = StartPendingSnapshot();
+  proto::ResizeVolumeRequest resize;
+  resize.set_name(volume->name);
+  resize.set_size_bytes(3 * kChunkBytes);
+  ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().Call(kResizeVolume, resize)).status()));
+  cluster->SetMessageFilter(nullptr);
+  ASSERT_TRUE(IsOk(cluster->RunTask(std::move(creation)).status()));
+  proto::ListSnapshotsRequest request;
+  request.set_volume_name(volume->name);
+  const auto list = cluster->RunTask(GetAdministrator().Call(kListSnapshots, request));
+  EXPECT_EQ(list->snapshots(0).size_bytes(), 2 * kChunkBytes);
+  EXPECT_EQ(list->snapshots(1).size_bytes(), 3 * kChunkBytes);
+  CheckSnapshots();
+}
+
+TEST_F(SnapshotTest, SnapshotTimesOutAfterAWriterHasMadeItsCut) {
+  const SnapshotId first_id = WriteAndCreateSnapshot();
+  Task<Result<SnapshotId>> creation = StartPendingSnapshot();
+  writer_ = &OpenClient(AccessMode::kWriter);
+  WriteCells();
+  EXPECT_EQ(cluster->RunTask(std::move(creation)).status().code(), StatusCode::kCancelled);
+  cluster->SetMessageFilter(nullptr);
+  const SnapshotId last_id = WriteAndCreateSnapshot();
+  EXPECT_EQ(ListSnapshotIds(), (std::vector{first_id, last_id}));
+  CheckSnapshots();
+}
+
+TEST_F(SnapshotTest, RestoredMetadataGetsTheSnapshotsOfTheChunks) {
+  const SnapshotId deleted_id = WriteAndCreateSnapshot();
+  const SnapshotId kept_id = WriteAndCreateSnapshot();
+  const auto backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
+  ASSERT_TRUE(IsOk(cluster->RunTask(snapshots_->DeleteSnapshot(deleted_id))));
+  const SnapshotId later_id = WriteAndCreateSnapshot();
+  ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().RestoreMetadata(*backup, 1))));
+  WaitUntilHealthy();
+  writer_ = &OpenClient(AccessMode::kWriter);
+  EXPECT_EQ(ListSnapshotIds(), (std::vector{kept_id, later_id}));
+  EXPECT_GT(WriteAndCreateSnapshot(), later_id);
+  CheckSnapshots();
+}
+
+TEST_F(SnapshotTest, ForcedRecoveryDeletesTheSnapshotsThatTheSurvivorLacks) {
+  volume->may_lose_writes = true;
+  AuditForcedRecoveries(*cluster, *volume);
+  const SnapshotId kept_id = WriteAndCreateSnapshot();
+  simulation.RunFor(5s);
+  const std::vector<Node*> lost_nodes = {&FindPrimary(), FindBackups()[0]};
+  FindBackups()[1]->machine.CrashProcesses();
+  const auto lost = cluster->RunTask(snapshots_->OpenSnapshot(WriteAndCreateSnapshot()));
+  for (Node* node : lost_nodes) {
+    node->machine.LosePower();
+    node->ReplaceDisk();
+  }
+  for (Node* node : cluster->ListNodes(NodeKind::kChunkserver)) cluster->StartNode(*node);
+  simulation.RunFor(12s);
+  proto::ForceRecoveryRequest request;
+  request.set_name(volume->name);
+  EXPECT_EQ(
+      cluster->RunTask(GetAdministrator().Call(kForceRecovery, request))->lost_snapshots_size(), 1);
+  DropMarkers();
+  request.set_volume_id(volume->id.value);
+  for (const uint64_t index : {0, 1}) request.add_chunk_indexes(index);
+  ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().Call(kForceRecovery, request)).status()));
+  writer_ = &OpenClient(AccessMode::kWriter);
+  EXPECT_EQ(cluster->RunTask((*lost)->Read({0, 1})).status().code(), StatusCode::kNotFound);
+  cluster->SetMessageFilter(nullptr);
+  const SnapshotId last_id = WriteAndCreateSnapshot();
+  EXPECT_EQ(ListSnapshotIds(), (std::vector{kept_id, last_id}));
+  CheckSnapshots();
+}
+
+TEST_F(SnapshotTest, WriterOfAnEarlierReleaseAndSnapshotsExcludeEachOther) {
+  ASSERT_TRUE(IsOk(OpenAsEarlierRelease()));
+  EXPECT_EQ(cluster->RunTask(snapshots_->CreateSnapshot()).status().code(),
+            StatusCode::kUnsupportedVersion);
+  writer_ = &OpenClient(AccessMode::kWriter);
+  WriteAndCreateSnapshot();
+  EXPECT_EQ(OpenAsEarlierRelease().code(), StatusCode::kUnsupportedVersion);
+}
+
+}  // namespace
+}  // namespace cleat
