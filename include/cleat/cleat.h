@@ -53,9 +53,8 @@ typedef enum cleat_status {
   CLEAT_CANCELLED = 13,
   /* A local resource failed, such as io_uring or a file. */
   CLEAT_SYSTEM_ERROR = 14,
-  /* These two are only for files (cleat_file.h). */
   CLEAT_ALREADY_EXISTS = 15,
-  /* The file daemon has ended. The outcome of a change is unknown. */
+  /* The file daemon (cleat_file.h) has ended. The outcome of a change is unknown. */
   CLEAT_DISCONNECTED = 16
 } cleat_status;
 
@@ -83,7 +82,8 @@ CLEAT_API cleat_status cleat_connect(const char* config_path, cleat_client** cli
 CLEAT_API void cleat_disconnect(cleat_client* client);
 
 /* As a writer, returns once every chunk refuses all earlier writers. `timeout_us` limits this
- * call, and is the timeout of the handle's requests until cleat_set_timeout changes it. */
+ * call, and is the timeout of the handle's requests until cleat_set_timeout changes it.
+ * A reader may name a snapshot, as "VOLUME@SNAPSHOT". */
 CLEAT_API cleat_status cleat_open(cleat_client* client, const char* name, cleat_open_mode mode,
                                   int64_t timeout_us, cleat_volume** volume);
 /* Completes outstanding requests with CLEAT_CANCELLED. Accepts NULL. */
@@ -146,6 +146,26 @@ CLEAT_API cleat_status cleat_submit_discard(cleat_volume* volume, cleat_queue* q
                                             uint64_t* request_id);
 CLEAT_API cleat_status cleat_submit_retry(cleat_volume* volume, cleat_queue* queue,
                                           uint64_t request_id, void* user_data);
+
+#define CLEAT_MAX_SNAPSHOTS 256
+
+typedef struct cleat_snapshot_info {
+  char name[64];
+  uint64_t size_bytes;
+  int64_t creation_time; /* Unix time in seconds, or 0 if it is unknown. */
+} cleat_snapshot_info;
+
+/* Takes a snapshot that has every write acknowledged before this call. After CLEAT_TIMEOUT, it may
+ * still be created. */
+CLEAT_API cleat_status cleat_create_snapshot(cleat_client* client, const char* volume_name,
+                                             const char* name, int64_t timeout_us);
+/* Sets `count` to the number of snapshots, and stores up to `capacity` of them, oldest first. */
+CLEAT_API cleat_status cleat_list_snapshots(cleat_client* client, const char* volume_name,
+                                            int64_t timeout_us, cleat_snapshot_info* snapshots,
+                                            size_t capacity, size_t* count);
+/* Open handles of the snapshot soon fail with CLEAT_NOT_FOUND. */
+CLEAT_API cleat_status cleat_delete_snapshot(cleat_client* client, const char* volume_name,
+                                             const char* name, int64_t timeout_us);
 
 #ifdef __cplusplus
 }

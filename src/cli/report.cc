@@ -26,6 +26,9 @@ ReportJson ConvertValue(const google::protobuf::Message& message, const FieldDes
     case FieldDescriptor::CPPTYPE_UINT64:
       return index < 0 ? fields.GetUInt64(message, field)
                        : fields.GetRepeatedUInt64(message, field, index);
+    case FieldDescriptor::CPPTYPE_UINT32:
+      return index < 0 ? fields.GetUInt32(message, field)
+                       : fields.GetRepeatedUInt32(message, field, index);
     default:
       CLEAT_CHECK(index < 0 && field->cpp_type() == FieldDescriptor::CPPTYPE_BOOL);
       return fields.GetBool(message, field);

@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include <cerrno>
+#include <ctime>
 #include <deque>
 
 #include "base/allocation_failure.h"
@@ -14,7 +15,9 @@
 #include "client/api/c_api_support.h"
 #include "client/api/shared_volume.h"
 #include "client/api/status_codes.h"
+#include "client/snapshot_requests.h"
 #include "io/loop/spin_wait.h"
+#include "io/run_task.h"
 
 struct cleat_client {
   std::shared_ptr<cleat::ClientThread> thread;
@@ -33,6 +36,7 @@ namespace {
 
 static_assert(CLEAT_CHUNK_BYTES == kChunkBytes && CLEAT_MAX_REQUEST_BYTES == kMaxRequestBytes);
 static_assert(std::chrono::microseconds(CLEAT_DEFAULT_TIMEOUT_US) == kDefaultRequestTimeout);
+static_assert(CLEAT_MAX_SNAPSHOTS == kMaxSnapshotsPerVolume);
 
 struct ThreadState {
   std::string error_message;
@@ -119,6 +123,36 @@ Status GetSize(cleat_volume* volume, uint64_t* size_bytes) {
   CLEAT_RETURN_IF_ERROR(CheckNotNull(volume, "volume"));
   CLEAT_RETURN_IF_ERROR(CheckNotNull(size_bytes, "size_bytes"));
   CLEAT_ASSIGN_OR_RETURN(*size_bytes, volume->shared.FetchSizeBytes());
+  return {};
+}
+
+// `start` has the signature Task<T>(ControllerClient&), and runs on the I/O thread.
+template <typename T, typename Start>
+T CallAboutVolume(cleat_client* client, const char* volume_name, Start start) {
+  CLEAT_RETURN_IF_ERROR(CheckNotNull(client, "client"));
+  CLEAT_RETURN_IF_ERROR(CheckNotNull(volume_name, "volume_name"));
+  ClientThread& thread = *client->thread;
+  return RunTaskAndWait(thread.GetIoThread(),
+                        [&] { return start(thread.GetClient().GetControllers()); });
+}
+
+Status CopySnapshotList(cleat_client* client, const char* volume_name, Duration timeout,
+                        cleat_snapshot_info* snapshots, size_t capacity, size_t* count) {
+  CLEAT_RETURN_IF_ERROR(CheckNotNull(count, "count"));
+  *count = 0;
+  if (capacity > 0) CLEAT_RETURN_IF_ERROR(CheckNotNull(snapshots, "snapshots"));
+  const auto list = CallAboutVolume<Result<proto::SnapshotList>>(
+      client, volume_name, [&](ControllerClient& controllers) {
+        return ListSnapshots(controllers, volume_name, timeout);
+      });
+  CLEAT_RETURN_IF_ERROR(list.status());
+  for (const proto::Snapshot& snapshot : list->snapshots()) {
+    if (const size_t index = (*count)++; index < capacity) {
+      cleat_snapshot_info& info = snapshots[index];
+      info = {{}, snapshot.size_bytes(), snapshot.creation_time_seconds()};
+      snapshot.name().copy(&info.name[0], sizeof(info.name) - 1);
+    }
+  }
   return {};
 }
 
@@ -232,6 +266,36 @@ void cleat_set_timeout(cleat_volume* volume, int64_t timeout_us) {
 cleat_status cleat_get_size(cleat_volume* volume, uint64_t* size_bytes) {
   const MemoryReserve::Scope reserve;
   return ReportStatus(GetSize(volume, size_bytes));
+}
+
+cleat_status cleat_create_snapshot(cleat_client* client, const char* volume_name, const char* name,
+                                   int64_t timeout_us) {
+  const MemoryReserve::Scope reserve;
+  if (name == nullptr) return ReportStatus(CheckNotNull(name, "name"));
+  const auto create = [&](ControllerClient& controllers) {
+    const uint64_t identity = client->thread->GetIoThread().GetRuntime().random() | 1;
+    return CreateSnapshot(controllers, volume_name, name, identity, std::time(nullptr),
+                          ToDuration(timeout_us));
+  };
+  return ReportStatus(
+      CallAboutVolume<Result<proto::Snapshot>>(client, volume_name, create).status());
+}
+
+cleat_status cleat_list_snapshots(cleat_client* client, const char* volume_name, int64_t timeout_us,
+                                  cleat_snapshot_info* snapshots, size_t capacity, size_t* count) {
+  const MemoryReserve::Scope reserve;
+  return ReportStatus(
+      CopySnapshotList(client, volume_name, ToDuration(timeout_us), snapshots, capacity, count));
+}
+
+cleat_status cleat_delete_snapshot(cleat_client* client, const char* volume_name, const char* name,
+                                   int64_t timeout_us) {
+  const MemoryReserve::Scope reserve;
+  if (name == nullptr) return ReportStatus(CheckNotNull(name, "name"));
+  return ReportStatus(
+      CallAboutVolume<Status>(client, volume_name, [&](ControllerClient& controllers) {
+        return DeleteSnapshot(controllers, volume_name, name, ToDuration(timeout_us));
+      }));
 }
 
 cleat_status cleat_read(cleat_volume* volume, uint64_t offset, void* data, size_t length) {

@@ -8,6 +8,8 @@ cleat_status cleat::ToPublicStatus(StatusCode code) {
       return CLEAT_INVALID_ARGUMENT;
     case StatusCode::kNotFound:
       return CLEAT_NOT_FOUND;
+    case StatusCode::kAlreadyExists:
+      return CLEAT_ALREADY_EXISTS;
     case StatusCode::kOutOfRange:
       return CLEAT_OUT_OF_RANGE;
     case StatusCode::kTooLarge:

@@ -267,5 +267,30 @@ TEST_F(CApiFaultTest, SubmissionsAreBoundedAndCloseCancelsThem) {
   SignalChunkservers(SIGCONT);
 }
 
+TEST_F(CApiTest, SnapshotKeepsItsContentsUntilItIsDeleted) {
+  cleat_client* const handle = client.GetHandle();
+  const Volume writer = Open(CLEAT_OPEN_WRITER);
+  ASSERT_EQ(WriteBytes(writer, 5, "before"), CLEAT_OK);
+  ASSERT_EQ(cleat_create_snapshot(handle, name.c_str(), "first", kTimeoutUs), CLEAT_OK);
+  ASSERT_EQ(WriteBytes(writer, 5, "after!"), CLEAT_OK);
+  ASSERT_EQ(cleat_create_snapshot(handle, name.c_str(), "second", -1), CLEAT_OK);
+  EXPECT_EQ(cleat_create_snapshot(handle, name.c_str(), "first", kTimeoutUs), CLEAT_ALREADY_EXISTS);
+  EXPECT_EQ(cleat_create_snapshot(handle, name.c_str(), "\xff", kTimeoutUs),
+            CLEAT_INVALID_ARGUMENT);
+  EXPECT_EQ(cleat_create_snapshot(handle, nullptr, "third", kTimeoutUs), CLEAT_INVALID_ARGUMENT);
+
+  cleat_snapshot_info info{};
+  size_t count = 0;
+  ASSERT_EQ(cleat_list_snapshots(handle, name.c_str(), kTimeoutUs, &info, 1, &count), CLEAT_OK);
+  EXPECT_EQ(count, 2);
+  EXPECT_STREQ(&info.name[0], "first");
+
+  const Volume snapshot(client, name + "@first", CLEAT_OPEN_READER, kTimeoutUs);
+  EXPECT_EQ(ReadBytes(snapshot, 5, 6), "before");
+  EXPECT_EQ(WriteBytes(snapshot, 0, "x"), CLEAT_READ_ONLY);
+  ASSERT_EQ(cleat_delete_snapshot(handle, name.c_str(), "first", kTimeoutUs), CLEAT_OK);
+  EXPECT_EQ(cleat_delete_snapshot(handle, name.c_str(), "first", kTimeoutUs), CLEAT_NOT_FOUND);
+}
+
 }  // namespace
 }  // namespace cleat::api
