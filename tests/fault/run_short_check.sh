@@ -11,7 +11,7 @@ directory=$(mktemp --directory --tmpdir cleat-short-check-XXXXXX)
   --scenarios kill_primary replace_running_writer kill_primary_of_lagging_backup isolate_primary \
   split_primary_with_clients falsify_primary_clock kill_writer fail_controller_leader_and_primary \
   fail_etcd_member_and_primary kill_all_while_backup_is_down lose_one_of_two_copies corrupt_disk \
-  rebuild_dead_chunkserver delete_volume_in_use kill_nbd_clients "$@" || {
+  rebuild_dead_chunkserver delete_volume_in_use kill_nbd_clients snapshot_during_failover "$@" || {
   echo "The histories and logs are in $directory/output" >&2
   exit 1
 }

@@ -15,17 +15,10 @@ namespace cleat::fault {
 namespace {
 
 const char* GetKindName(ViolationKind kind) {
-  static constexpr std::array kNames = {"corrupt_data",
-                                        "stale_read",
-                                        "partial_request",
-                                        "not_linearizable",
-                                        "refused_write_applied",
-                                        "fencing",
-                                        "answer_without_quorum",
-                                        "not_durable",
-                                        "stall",
-                                        "invalid_result",
-                                        "invalid_history"};
+  static constexpr std::array kNames = {
+      "corrupt_data",          "stale_read", "partial_request",       "not_linearizable",
+      "refused_write_applied", "fencing",    "answer_without_quorum", "not_durable",
+      "wrong_snapshot",        "stall",      "invalid_result",        "invalid_history"};
   return kNames.at(static_cast<size_t>(kind));
 }
 
@@ -98,6 +91,7 @@ Report CheckHistory(const History& history, Time stall_limit_us) {
     WriteOrder order(writers, {chunk_index * CLEAT_CHUNK_BYTES, CLEAT_CHUNK_BYTES});
     CheckLinearizability(history, order, report);
     CheckDurability(history, order, report);
+    CheckSnapshots(history, order, report);
   }
   return report;
 }

@@ -17,6 +17,7 @@ enum class ViolationKind : uint8_t {
   kFencing,
   kAnswerWithoutQuorum,  // An isolated primary accepted a write or answered a read.
   kNotDurable,           // An acknowledged write is on fewer than two copies.
+  kWrongSnapshot,        // No crash during its creation could have left its contents.
   kStall,
   kInvalidResult,
   kInvalidHistory,  // The history is well-formed, but proves nothing.

@@ -5,7 +5,14 @@
 namespace cleat::fault {
 namespace {
 
-constexpr int kRequiredCopyCount = 2;
+struct CopyRule {
+  int required_count = 0;
+  ViolationKind violation_kind{};
+  const char* counter_name = nullptr;
+};
+
+constexpr CopyRule kReplicaRule{2, ViolationKind::kNotDurable, "durable_ranges_checked"};
+constexpr CopyRule kSnapshotRule{1, ViolationKind::kWrongSnapshot, "snapshot_ranges_checked"};
 
 // For each byte, the newest discard that was issued before `time`.
 RangeMap FindNewestDiscards(const WriteOrder& order, Time time) {
@@ -43,8 +50,8 @@ RangeMap FindStoredVersions(const ClientHistory& copy, const WriteOrder& order,
   return stored;
 }
 
-void CheckSnapshot(Time time, const std::vector<const ClientHistory*>& copies,
-                   const WriteOrder& order, const RangeMap& settled, Report& report) {
+void CheckCopies(const CopyRule& rule, Time time, const std::vector<const ClientHistory*>& copies,
+                 const WriteOrder& order, const RangeMap& settled, Report& report) {
   const RangeMap discards = FindNewestDiscards(order, time);
   std::vector<RangeMap> stored_versions;
   stored_versions.reserve(copies.size());
@@ -66,12 +73,12 @@ void CheckSnapshot(Time time, const std::vector<const ClientHistory*>& copies,
         if (part.end() < range.end()) --count_changes[part.end()];
       });
     }
-    ++report.counts["durable_ranges_checked"];
+    ++report.counts[rule.counter_name];
     int copy_count = 0;
     for (const auto& [offset, change] : count_changes) {
       copy_count += change;
-      if (copy_count >= kRequiredCopyCount) continue;
-      return report.AddViolation(ViolationKind::kNotDurable,
+      if (copy_count >= rule.required_count) continue;
+      return report.AddViolation(rule.violation_kind,
                                  fmt::format("at {}, byte {} of {} is on {} copies", time, offset,
                                              order.DescribeVersion(expected), copy_count));
     }
@@ -81,16 +88,49 @@ void CheckSnapshot(Time time, const std::vector<const ClientHistory*>& copies,
   });
 }
 
+Time FindEarliestCrashTime(const History& history, const ClientHistory& snapshot) {
+  Time time = snapshot.open.start;
+  for (const ReadRequest& read : snapshot.reads) {
+    for (const ByteRun& run : read.runs) {
+      const auto writer =
+          std::ranges::find(history.clients, GetClientId(run.tag), &ClientHistory::id);
+      if (writer == history.clients.end() || GetWriteIndex(run.tag) >= writer->writes.size())
+        continue;
+      time = std::max(time, writer->writes[GetWriteIndex(run.tag)].call_time);
+    }
+  }
+  return time;
+}
+
 }  // namespace
 
 void CheckDurability(const History& history, const WriteOrder& order, Report& report) {
-  std::map<Time, std::vector<const ClientHistory*>> snapshots;
+  std::map<Time, std::vector<const ClientHistory*>> copies_by_time;
   for (const ClientHistory& client : history.clients) {
-    if (client.role == ClientRole::kCopy) snapshots[client.open.start].push_back(&client);
+    if (client.role == ClientRole::kCopy) copies_by_time[client.open.start].push_back(&client);
   }
   SettledVersions settled(order);
-  for (const auto& [time, copies] : snapshots) {
-    CheckSnapshot(time, copies, order, settled.AdvanceTo(time), report);
+  for (const auto& [time, copies] : copies_by_time) {
+    CheckCopies(kReplicaRule, time, copies, order, settled.AdvanceTo(time), report);
+  }
+}
+
+void CheckSnapshots(const History& history, const WriteOrder& order, Report& report) {
+  std::multimap<Time, const ClientHistory*> snapshots;
+  for (const ClientHistory& snapshot : history.snapshots) {
+    snapshots.emplace(FindEarliestCrashTime(history, snapshot), &snapshot);
+  }
+  SettledVersions settled(order);
+  for (const auto& [time, snapshot] : snapshots) {
+    if (time > snapshot->open.end) {
+      report.AddViolation(
+          ViolationKind::kWrongSnapshot,
+          fmt::format(
+              "the snapshot of client {} was complete at {}, and holds a write issued at {}",
+              snapshot->id, snapshot->open.end, time));
+    }
+    CheckCopies(kSnapshotRule, snapshot->open.end, {snapshot}, order, settled.AdvanceTo(time),
+                report);
   }
 }
 

@@ -9,4 +9,8 @@ namespace cleat::fault {
 // one. `order` is linked.
 void CheckDurability(const History& history, const WriteOrder& order, Report& report);
 
+// A snapshot must hold each write that had taken effect by its request, or by the issue of a write
+// that it holds in any chunk. It holds none that was issued after its creation.
+void CheckSnapshots(const History& history, const WriteOrder& order, Report& report);
+
 }  // namespace cleat::fault

@@ -146,6 +146,10 @@ void ParseLine(std::string_view line, bool& has_client, History& history) {
   } else if (type == "client") {
     history.clients.push_back(ParseClient(fields));
     has_client = true;
+  } else if (type == "created") {
+    Require(has_client, "the event precedes the first 'client' line");
+    history.clients.back().role = ClientRole::kSnapshot;
+    history.clients.back().open = fields.ReadInterval();
   } else {
     Require(has_client, "the event precedes the first 'client' line");
     ClientHistory& client = history.clients.back();
@@ -170,6 +174,9 @@ void ParseHistory(std::istream& input, const std::string& file_name, History& hi
           fmt::format("{}:{}: {}: '{:.200}'", file_name, line_number, error.what(), line));
     }
   }
+  const auto is_snapshot = [](const auto& client) { return client.role == ClientRole::kSnapshot; };
+  std::ranges::copy_if(history.clients, std::back_inserter(history.snapshots), is_snapshot);
+  std::erase_if(history.clients, is_snapshot);
 }
 
 }  // namespace cleat::fault

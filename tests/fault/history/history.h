@@ -53,7 +53,8 @@ struct ReadRequest {
 enum class ClientRole : uint8_t {
   kWriter,
   kReader,
-  kCopy,  // The reads are the contents of one replica of a stopped cluster.
+  kCopy,      // The reads are the contents of one replica of a stopped cluster.
+  kSnapshot,  // The reads are the contents of a snapshot, which was created within `open`.
 };
 
 // One volume handle, in one process.
@@ -76,6 +77,7 @@ struct NamedInterval {
 
 struct History {
   std::vector<ClientHistory> clients;
+  std::vector<ClientHistory> snapshots;
   std::vector<NamedInterval> faults;      // Only for the stall statistics.
   std::vector<NamedInterval> outages;     // Progress is not promised. The name is the reason.
   std::vector<NamedInterval> isolations;  // The site of that name can reach no quorum.

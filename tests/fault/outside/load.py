@@ -164,6 +164,12 @@ class VolumeLoad:
         self._clients.clear()
         run_program(*self.build_client_command("scan"), *self._allocate_client()[1])
 
+    def scan_snapshot(self, name: str, request_us: int, completion_us: int) -> None:
+        client_id, flags = self._allocate_client(f"@{name}")
+        run_program(*self.build_client_command("scan"), *flags)
+        with self._get_history_path(client_id).open("a") as history:
+            history.write(f"created {request_us} {completion_us}\n")
+
     def close(self) -> None:
         for client in self._clients:
             client.kill()
@@ -176,10 +182,10 @@ class VolumeLoad:
         assert result.stdout, f"the checker exited with {result.returncode}: {result.stderr}"
         return json.loads(result.stdout)
 
-    def _allocate_client(self) -> tuple[int, list[str]]:
+    def _allocate_client(self, volume_suffix: str = "") -> tuple[int, list[str]]:
         client_id = next(self._client_ids)
         return client_id, [
-            f"--config={self._client_config}", f"--volume={self.volume}",
+            f"--config={self._client_config}", f"--volume={self.volume}{volume_suffix}",
             f"--client-id={client_id}", f"--history={self._get_history_path(client_id)}"]
 
     def _get_history_path(self, client_id: int) -> Path:

@@ -310,6 +310,26 @@ TEST(CheckerTest, RejectsAcknowledgedWriteOnOneCopy) {
   EXPECT_THAT(check("10:corrupt"), ElementsAre(kCorruptData, kNotDurable));
 }
 
+TEST(CheckerTest, RejectsSnapshotThatNoCrashCouldLeave) {
+  const auto check = [](std::string_view first_chunk, std::string_view second_chunk) {
+    return TextHistory()
+        .Write({0, 10}, {10, 11})
+        .Write({0, 10}, {21, 22})
+        .Write({CLEAT_CHUNK_BYTES, 10}, {23, 24})
+        .Write({CLEAT_CHUNK_BYTES, 10}, {31, 32})
+        .AddLine("client 2 reader right 40\ncreated 20 30")
+        .Read({40, 41}, {0, 10}, first_chunk)
+        .Read({40, 41}, {900, 10}, "10:1.0")
+        .Read({40, 41}, {CLEAT_CHUNK_BYTES, 10}, second_chunk)
+        .Check();
+  };
+  EXPECT_THAT(check("10:1.1", "10:zeros"), IsEmpty());
+  EXPECT_THAT(check("10:1.2", "10:1.3"), IsEmpty());
+  EXPECT_THAT(check("10:zeros", "10:zeros"), ElementsAre(kWrongSnapshot));
+  EXPECT_THAT(check("10:1.1", "10:1.3"), ElementsAre(kWrongSnapshot));
+  EXPECT_THAT(check("10:1.2", "10:1.4"), ElementsAre(kWrongSnapshot));
+}
+
 TEST(CheckerTest, RejectsHistoryThatProvesNothing) {
   EXPECT_THAT(CheckText(""), ElementsAre(kInvalidHistory));
   EXPECT_THAT(TextHistory().OpenWriter(2, {0, 9}).Check(), Contains(kInvalidHistory));
