@@ -269,9 +269,7 @@ bool EventLoop::HasForegroundWork() const {
 void EventLoop::WaitForEvents() {
   if (!slices_.IsEmpty() || HasForegroundWork()) return;
   const Instant start = Now();
-  if (std::exchange(has_transferred_data_, false)) {
-    polling_policy_.RecordDataTransfer(start, std::exchange(received_payload_count_, 0));
-  }
+  if (std::exchange(has_transferred_data_, false)) polling_policy_.RecordDataTransfer(start);
   if (!polling_ || !SpinForEvents(start)) SleepForEvents();
   polling_policy_.RecordIdleTime(Now() - start);
 }

@@ -72,8 +72,6 @@ class EventLoop final  // NOLINT(clang-analyzer-optin.performance.Padding)
 
   // Tells the loop that requests are in progress, so that it polls for the next event.
   void RecordDataTransfer() { has_transferred_data_ = true; }
-  // Call after RecordDataTransfer. Extends the polling.
-  void RecordReceivedPayload() { ++received_payload_count_; }
 
   // The total time of the finished iterations, without their waits.
   Duration GetBusyTime() const { return busy_time_.load(std::memory_order_relaxed); }
@@ -146,7 +144,6 @@ class EventLoop final  // NOLINT(clang-analyzer-optin.performance.Padding)
   TimerQueue timers_;
   PollingPolicy polling_policy_;
   bool has_transferred_data_ = false;
-  int64_t received_payload_count_ = 0;  // Since the last wait.
   std::array<std::vector<Callback<>>, 5> stages_;
   std::vector<Callback<>> running_callbacks_;
   SliceQueue slices_;

@@ -12,7 +12,6 @@ constexpr Duration kMaxLoadedIdleTime = 1500us;
 constexpr int kLoadedSpinFactor = 4;
 constexpr Duration kMaxLoadedSpinTime = 8ms;
 constexpr int kIdleSampleWeight = 32;
-constexpr Duration kMaxAccumulatedPollTime = 50ms;
 // Sleeping would miss a timer this near by a large fraction of its delay.
 constexpr Duration kNearTimerDelay = 150us;
 
@@ -34,12 +33,6 @@ Instant PollingPolicy::GetSpinDeadline(Instant now, Instant next_timer) const {
         std::max(deadline, now + std::min(kMaxLoadedSpinTime, kLoadedSpinFactor * poll_time_));
   }
   return std::max(deadline, now);
-}
-
-void PollingPolicy::RecordDataTransfer(Instant now, int64_t received_count) {
-  const Duration accumulated_time = std::max(data_deadline_ - now, 0ns) +
-                                    received_count * std::min(poll_time_, kMaxAccumulatedPollTime);
-  data_deadline_ = now + std::max(poll_time_, std::min(accumulated_time, kMaxAccumulatedPollTime));
 }
 
 void PollingPolicy::RecordIdleTime(Duration idle_time) {

@@ -18,9 +18,7 @@ class PollingPolicy {
   Instant GetSpinDeadline(Instant now, Instant next_timer) const;
   bool IsSuspended(Instant now) const { return now < suspended_until_; }
   // Records that the loop sent or received a payload. Heartbeats and pings have none.
-  // The poll times of `received_count` payloads add up, so a load that comes in bursts keeps the
-  // loop awake as an even one does.
-  void RecordDataTransfer(Instant now, int64_t received_count = 0);
+  void RecordDataTransfer(Instant now) { data_deadline_ = now + poll_time_; }
   // Records how long the loop waited for an event, spinning or sleeping.
   void RecordIdleTime(Duration idle_time);
   // Records that another thread had the CPU for `lost_time`, until `now`. Suspends polling if that

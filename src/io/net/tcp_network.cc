@@ -107,7 +107,6 @@ class TcpNetwork::TcpChannel : public Channel,
   void HandleMessage(Message message) final {
     if (network_.receiver_ == nullptr) return;
     RecordTraffic(message);
-    if (message.payload.size() > kMaxIdlePayloadBytes) GetLoop().RecordReceivedPayload();
     network_.receiver_->HandleMessage(shared_from_this(), std::move(message));
   }
 
