@@ -7,6 +7,9 @@
 namespace cleat::backup {
 
 inline constexpr uint64_t kMaxExtentDataBytes = kMiB;
+// A batch of extents ends once it reaches either limit.
+inline constexpr uint64_t kMaxBatchBytes = 16 * kMiB;
+inline constexpr size_t kMaxBatchExtents = 256;
 
 // A range of a volume, with its contents.
 struct Extent {

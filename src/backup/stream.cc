@@ -27,6 +27,7 @@ struct EncodedHeader {
   std::array<char, 8> magic = kStreamMagic;
   uint64_t version = kStreamVersion;
   uint64_t size_bytes = 0;
+  int64_t creation_time_seconds = 0;
   EncodedLabel snapshot;
   EncodedLabel base;
 };
@@ -63,6 +64,7 @@ Status MakeReadError() { return Status::FromErrno(errno, "cannot read the stream
 
 Status StreamWriter::WriteHeader(const StreamHeader& header) {
   return WriteSection(ViewBytes(EncodedHeader{.size_bytes = header.size_bytes,
+                                              .creation_time_seconds = header.creation_time_seconds,
                                               .snapshot = EncodeLabel(header.snapshot),
                                               .base = EncodeLabel(header.base)}));
 }
@@ -107,7 +109,8 @@ Result<StreamHeader> StreamReader::ReadHeader() {
                   "the stream has version {}, and this release reads version {}", encoded.version,
                   kStreamVersion);
   }
-  StreamHeader header{DecodeLabel(encoded.snapshot), DecodeLabel(encoded.base), encoded.size_bytes};
+  StreamHeader header{DecodeLabel(encoded.snapshot), DecodeLabel(encoded.base), encoded.size_bytes,
+                      encoded.creation_time_seconds};
   if (header.size_bytes < kMinVolumeBytes || header.size_bytes > kMaxVolumeBytes ||
       !IsValidLabel(header.snapshot) ||
       !(IsValidLabel(header.base) || header.base == SnapshotLabel())) {

@@ -27,6 +27,7 @@ struct StreamHeader {
   SnapshotLabel snapshot;
   SnapshotLabel base;  // Empty in a full stream.
   uint64_t size_bytes = 0;
+  int64_t creation_time_seconds = 0;
 
   bool operator==(const StreamHeader&) const = default;
 };

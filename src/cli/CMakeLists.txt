@@ -1,5 +1,5 @@
 cleat_add_library(cleat_cli cleat_rpc cleat_chunkserver cleat_controller cleat_client cleat_nbd
-                  cleat_fuse cleat_file_server CLI11::CLI11 nlohmann_json::nlohmann_json)
+                  cleat_backup cleat_fuse cleat_file_server CLI11::CLI11 nlohmann_json::nlohmann_json)
 set_source_files_properties(command.cc PROPERTIES COMPILE_DEFINITIONS
                                                   CLEAT_VERSION="${PROJECT_VERSION}")
 

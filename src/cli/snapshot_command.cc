@@ -4,6 +4,7 @@
 
 #include "base/parse.h"
 #include "cli/admin_session.h"
+#include "cli/backup/backup_commands.h"
 #include "cli/report.h"
 #include "client/snapshot_requests.h"
 
@@ -82,6 +83,8 @@ void DefineSnapshot(Command cleat) {
   add_command("delete", "Delete a snapshot", RunSnapshotDelete)
       .AddOption("NAME", options.name, "Snapshot name")
       .Require();
+  backup::DefineExport(snapshot);
+  backup::DefineImport(snapshot);
 }
 
 const CommandRegistration kSnapshotRegistration(DefineSnapshot);

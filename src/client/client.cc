@@ -43,7 +43,8 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolumeOnce(std::string name, A
   const uint64_t handle_id = connections_->GenerateId() | 1;
   proto::OpenVolumeRequest request;
   request.set_name(std::move(name));
-  request.set_as_writer(mode == AccessMode::kWriter);
+  request.set_as_writer(mode != AccessMode::kReader);
+  request.set_is_importer(mode == AccessMode::kImporter);
   request.set_obeys_size_check(true);
   proto::ReportUseRequest use;
   use.mutable_user()->set_handle_id(handle_id);
@@ -61,7 +62,7 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolumeOnce(std::string name, A
   const proto::VolumeRoutes& routes = *response;
   use.set_volume_id(routes.volume_id());
   use.set_cluster_id(routes.cluster_id());
-  if (mode == AccessMode::kWriter) use.set_writer_epoch(routes.writer_epoch());
+  if (request.as_writer()) use.set_writer_epoch(routes.writer_epoch());
   if (routes.has_snapshot()) {
     co_return std::make_unique<RemoteSnapshot>(*connections_, routes, std::move(use));
   }

@@ -12,7 +12,8 @@ namespace cleat {
 class ClusterConnections;
 class ControllerClient;
 
-enum class AccessMode : uint8_t { kReader, kWriter };
+// kImporter is a writer, and the only mode for a volume whose import has not finished.
+enum class AccessMode : uint8_t { kReader, kWriter, kImporter };
 
 // A cluster as seen from one event loop. Its volumes share its connections. It is the receiver of
 // the runtime's network, so a loop has at most one. Not thread-safe.

@@ -9,6 +9,9 @@ namespace cleat {
 // X7. A snapshot that is not complete by then is deleted, and its creation fails with kCancelled.
 inline constexpr Duration kSnapshotTimeout = 20s;
 
+// Exists during an import. See controller/snapshots/import_guard.h.
+inline constexpr std::string_view kImportSnapshotName = "unfinished-import";
+
 // Answers once the snapshot is complete.
 inline constexpr Method<proto::CreateSnapshotRequest, proto::Snapshot> kCreateSnapshot{140,
                                                                                        kWriters};

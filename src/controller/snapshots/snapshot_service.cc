@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "controller/metadata/metadata_keys.h"
+#include "controller/snapshots/import_guard.h"
 #include "controller/snapshots/snapshot_records.h"
 #include "controller/volumes/volume_service.h"
 #include "rpc/snapshot_methods.h"
@@ -170,6 +171,7 @@ Task<Result<SnapshotId>> SnapshotService::StoreSnapshot(
     }
     co_await Sleep(context_.runtime.clock, kSnapshotPollInterval);
   }
+  CLEAT_CO_RETURN_IF_ERROR(CheckImportAllowsSnapshot(volume->record, request));
   CLEAT_CO_RETURN_IF_ERROR(CheckCanAddSnapshot(*volume));
   proto::VolumeRecord record = volume->record;
   // Each ID takes a transaction, so the term also exceeds the IDs that restored metadata lacks.

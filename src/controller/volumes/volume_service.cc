@@ -11,6 +11,7 @@
 #include "controller/placement/chunk_rules.h"
 #include "controller/placement/placement.h"
 #include "controller/placement/unusable_primaries.h"
+#include "controller/snapshots/import_guard.h"
 #include "controller/snapshots/snapshot_records.h"
 #include "controller/volumes/witness_service.h"
 #include "controller/volumes/writer_epochs.h"
@@ -576,6 +577,8 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVeri
   proto::Snapshot snapshot;
   if (snapshot_name) {
     CLEAT_CO_ASSIGN_OR_RETURN(snapshot, FindCompleteSnapshot(volume->record, *snapshot_name));
+  } else {
+    CLEAT_CO_RETURN_IF_ERROR(CheckImportAllowsOpen(volume->record, request.is_importer()));
   }
   if (request.as_writer() && volume->record.snapshot_id() != 0 &&
       !request.user().supports_snapshots()) {
