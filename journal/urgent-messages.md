@@ -26,7 +26,7 @@ Wrong guess: that the [legs of 3 ms](shard-path.md#result) were queues in socket
 all received messages, so a long iteration also counted as a leg. No single step of the shard took 0.5 ms in a run on Intel that had the same tail. The likely mechanism is
 that a long iteration earns the slices a long turn, during which the next large batch arrives.
 
-The generator's lateness was 0.04 to 0.18 ms at the p99 in the runs that held 24,000/s, so neither it nor the library causes the [earlier 0.9 to 1.5 ms](figures-of-0.3.0.md).
+The generator's lateness was at most 0.18 ms at the p99 in the runs that held 24,000/s, so neither it nor the library causes the [earlier 0.9 to 1.5 ms](figures-of-0.3.0.md).
 Those runs had 2.3 to 2.9 context switches of clients for each write, and these at most 0.4. On a machine short of CPU, both rose together. So spinning threads probably shared a CPU. That is not fixed.
 
 ## Design
