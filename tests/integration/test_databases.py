@@ -1,7 +1,8 @@
 """Databases, and the tools that copy their files, on a mount.
 
 PostgreSQL and MariaDB run without full-page writes or the doublewrite buffer.
-CLEAT_FAILOVER_COUNT sets how many primaries their tests kill.
+CLEAT_FAILOVER_COUNT sets how many primaries their tests kill, and CLEAT_SNAPSHOT_COUNT how many
+snapshots are restored.
 """
 
 import contextlib
@@ -10,6 +11,7 @@ import os
 import re
 import shutil
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Callable, Iterator
 
@@ -27,6 +29,7 @@ pytestmark = pytest.mark.skipif(not CAN_MOUNT, reason="needs access to /dev/fuse
 
 VOLUME = "database"
 FAILOVER_COUNT = int(os.environ.get("CLEAT_FAILOVER_COUNT", "2"))
+SNAPSHOT_COUNT = int(os.environ.get("CLEAT_SNAPSHOT_COUNT", "2"))
 CHUNK_COUNT = 3
 CLIENT_COUNT = 4
 # The cache is smaller than the tables, so that pages are written and read all the time.
@@ -112,20 +115,66 @@ def check_volume(cluster: Cluster) -> None:
     cluster.run("volume", "verify", VOLUME)
 
 
-def test_postgresql_keeps_commits(cluster: Cluster, directory: Path) -> None:
-    database = PostgreSql(directory / "run", SETTINGS)
-    ledger, output = run_until_mount_is_killed(cluster, database)
-    acknowledged_count = int(re.findall(r"actually processed: (\d+)", output)[0])
+@contextlib.contextmanager
+def recover_postgresql(cluster: Cluster, database: PostgreSql) -> Iterator[None]:
+    """Run the server, and then check its tables, indexes and page checksums."""
     with mount_volume(cluster.config, VOLUME) as mount:
         with database.start_server(mount.path / "data"):
-            ledger.check_rows()
-            row_count = int(database.run_query("SELECT count(*) FROM pgbench_history"))
-            assert 0 < acknowledged_count <= row_count <= acknowledged_count + CLIENT_COUNT
+            yield
             assert database.keeps_oltp_invariant()
             run_program(*database.make_tool_command(
                 "pg_amcheck", "--install-missing", "--heapallindexed", "postgres"))
         run_program(POSTGRESQL_PROGRAMS / "pg_checksums", "--check", mount.path / "data")
     check_volume(cluster)
+
+
+def test_postgresql_keeps_commits(cluster: Cluster, directory: Path) -> None:
+    database = PostgreSql(directory / "run", SETTINGS)
+    ledger, output = run_until_mount_is_killed(cluster, database)
+    acknowledged_count = int(re.findall(r"actually processed: (\d+)", output)[0])
+    with recover_postgresql(cluster, database):
+        ledger.check_rows()
+        row_count = int(database.run_query("SELECT count(*) FROM pgbench_history"))
+        assert 0 < acknowledged_count <= row_count <= acknowledged_count + CLIENT_COUNT
+
+
+def take_snapshots_under_load(cluster: Cluster, database: Database) -> dict[str, int]:
+    """Kill a primary during each. Return the commits that were acknowledged before it, by name."""
+    commit_counts = {}
+    with mount_volume(cluster.config, VOLUME) as mount, database.start_server(mount.path / "data"):
+        ledger = Ledger(database)
+        with run_in_background(database.make_load_command(Workload.OLTP, CLIENT_COUNT, 3600),
+                               database.runtime_directory / "load.log") as load, \
+                ledger.start_commits(), ThreadPoolExecutor() as pool:
+            for index in range(SNAPSHOT_COUNT):
+                ledger.wait_for_commits()
+                primary = cluster.get_primary(VOLUME, index % CHUNK_COUNT)
+                kill = pool.submit(cluster.kill_node, primary)
+                commit_counts[str(index)] = ledger.count_acknowledged()
+                cluster.run("snapshot", "create", VOLUME, str(index))
+                kill.result()
+                cluster.start_node(primary)
+                cluster.wait_until_healthy()
+            assert load.poll() is None
+    return commit_counts
+
+
+def test_postgresql_recovers_from_exports(cluster: Cluster, start_cluster: Callable[..., Cluster],
+                                          directory: Path) -> None:
+    database = PostgreSql(directory / "run", SETTINGS)
+    commit_counts = take_snapshots_under_load(cluster, database)
+    cluster.run("volume", "verify", VOLUME)
+    target = start_cluster("--controllers", "1")
+    for name, commit_count in commit_counts.items():
+        flags = () if name == "0" else ("--since", "0")
+        cluster.run("snapshot", "export", f"{VOLUME}@{name}", directory / name, *flags)
+        for export_name in sorted({"0", name}):
+            target.run("snapshot", "import", directory / export_name, VOLUME)
+        with recover_postgresql(target, database):
+            row_count = int(database.run_query("SELECT count(*) FROM ledger"))
+            assert int(database.run_query("SELECT max(id) FROM ledger")) == row_count
+            assert row_count >= commit_count
+        target.run("volume", "delete", VOLUME, "--force")
 
 
 @pytest.mark.parametrize("flags", [(), ("--innodb-flush-method=fsync",)], ids=["default", "fsync"])
