@@ -18,6 +18,7 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [partial-replicas](partial-replicas.md) | Why a lagging survivor acknowledges writes before it has copied |
 | [recovery-progress](recovery-progress.md) | How a recovery finishes despite full logs and other obstacles |
 | [forced-recovery](forced-recovery.md) | How a chunk continues from a single replica |
+| [snapshot-export](snapshot-export.md) | The export stream, and how an import is applied fully or not at all |
 | [snapshot-cut](snapshot-cut.md) | How a snapshot is consistent across chunks without pausing the writer |
 | [unusable-primary](unusable-primary.md) | What happens when only a client cannot reach the primary |
 | [direct-acknowledgment](direct-acknowledgment.md) | Why backups do not answer the client directly (not adopted) |

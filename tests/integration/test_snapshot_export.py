@@ -115,6 +115,17 @@ def test_unfinished_import_is_replaced(shared_cluster, source, directory, is_kil
     assert read_contents(cluster, copy) == source.second
 
 
+def test_stalled_import_keeps_its_successors_volume(shared_cluster, source):
+    """K530."""
+    cluster, copy = shared_cluster, f"{source.volume}-copy"
+    with start_snapshot_command(cluster, "import", "-", copy, stdin=subprocess.PIPE) as importer:
+        importer.stdin.write(source.full.read_bytes()[:2 * MIB])
+        importer.stdin.flush()
+        cluster.run("snapshot", "import", source.full, copy)
+    assert importer.returncode == 1
+    assert read_contents(cluster, copy) == source.first
+
+
 def test_invalid_exports_and_imports(shared_cluster, source, directory):
     cluster, volume, output = shared_cluster, source.volume, directory / "output"
     changed, other = f"{volume}-changed", cluster.create_volume(f"{volume}-other", "20GiB")

@@ -5,7 +5,6 @@
 #include "backup/extent_writer.h"
 #include "base/parse.h"
 #include "cli/admin_session.h"
-#include "rpc/admin_methods.h"
 
 namespace cleat::backup {
 namespace {
@@ -24,11 +23,16 @@ SnapshotLabel MakeTemporaryLabel(std::string_view name) {
   return {std::string(name), GenerateRequestToken()};
 }
 
+Status MakeTakeoverError() {
+  return {StatusCode::kFenced, "another import has taken over the volume"};
+}
+
 // Calls `clean_up` after an error, unless another import has taken over the volume.
 Status HandleImportResult(const Status& status, const std::function<Status()>& clean_up) {
   if (status.ok() || status.code() == StatusCode::kFenced) return status;
   const Status cleanup = clean_up();
   if (cleanup.ok()) return {status.code(), "{}; the import was cancelled", status};
+  if (cleanup.code() == StatusCode::kFenced) return cleanup.WithContext(status.message());
   return {status.code(), "{}. The import could not be cancelled, so repeat it: {}", status,
           cleanup};
 }
@@ -55,15 +59,23 @@ Status Importer::ImportIntoNewVolume() {
   creation.set_request_token(GenerateRequestToken());
   CLEAT_ASSIGN_OR_RETURN(const auto volume, session_.Call(kCreateVolume, creation));
   const auto guard = TakeSnapshot(MakeTemporaryLabel(kImportSnapshotName), nullptr);
-  CLEAT_RETURN_IF_ERROR(HandleImportResult(guard.ok() ? ApplyStream() : guard.status(), [&] {
-    proto::DeleteVolumeRequest deletion;
-    deletion.set_name(volume.name());
-    deletion.set_volume_id(volume.volume_id());
-    deletion.set_force(guard.ok());
-    deletion.set_request_token(GenerateRequestToken());
-    return session_.Call(kDeleteVolume, deletion).status();
+  if (!guard.ok())
+    return HandleImportResult(guard.status(), [&] { return DeleteOwnVolume(volume); });
+  guard_id_ = guard->snapshot_id();
+  CLEAT_RETURN_IF_ERROR(HandleImportResult(ApplyStream(), [&] {
+    return writer_epoch_ == 0 ? RevertUnfinishedImport() : DeleteOwnVolume(volume);
   }));
   return session_.RemoveSnapshot(*guard, volume.volume_id());
+}
+
+Status Importer::DeleteOwnVolume(const proto::VolumeSummary& volume) {
+  proto::DeleteVolumeRequest request;
+  request.set_name(volume.name());
+  request.set_volume_id(volume.volume_id());
+  request.set_writer_epoch(writer_epoch_);
+  request.set_force(true);
+  request.set_request_token(GenerateRequestToken());
+  return session_.Call(kDeleteVolume, request).status();
 }
 
 Status Importer::ImportIntoExistingVolume() {
@@ -72,6 +84,7 @@ Status Importer::ImportIntoExistingVolume() {
   CLEAT_RETURN_IF_ERROR(CheckTarget(list));
   CLEAT_ASSIGN_OR_RETURN(const auto guard,
                          TakeSnapshot(MakeTemporaryLabel(kImportSnapshotName), nullptr));
+  guard_id_ = guard.snapshot_id();
   CLEAT_RETURN_IF_ERROR(
       HandleImportResult(ApplyStream(), [this] { return RevertUnfinishedImport(); }));
   return session_.RemoveSnapshot(guard, list.volume_id());
@@ -103,6 +116,7 @@ Status Importer::CheckTarget(const proto::SnapshotList& list) {
 Status Importer::CheckUnchangedSinceBase(const proto::SnapshotList& list) {
   const std::string& name = session_.GetVolumeName();
   CLEAT_ASSIGN_OR_RETURN(const auto current, session_.OpenSnapshot(kImportSnapshotName));
+  if (current->GetSnapshot()->id != guard_id_) return MakeTakeoverError();
   if (const uint64_t size = current->GetSnapshot()->size_bytes; size > header_.size_bytes) {
     return {StatusCode::kConflict, "volume {} has {}, which exceeds the stream's {}", name,
             FormatSize(size), FormatSize(header_.size_bytes)};
@@ -126,6 +140,7 @@ Status Importer::ApplyStream() {
   CLEAT_ASSIGN_OR_RETURN(const proto::SnapshotList list, session_.FetchSnapshots());
   CLEAT_ASSIGN_OR_RETURN(const auto volume, session_.OpenAsImporter());
   CLEAT_RETURN_IF_ERROR(CheckUnchangedSinceBase(list));
+  writer_epoch_ = volume->GetWriterEpoch();
   if (session_.Run([&] { return MakeCompletedTask(volume->GetSizeBytes()); }) <
       header_.size_bytes) {
     proto::ResizeVolumeRequest resize;
@@ -158,7 +173,8 @@ Status Importer::WriteExtents(Volume& volume) {
 Status Importer::RevertUnfinishedImport() {
   CLEAT_ASSIGN_OR_RETURN(const proto::SnapshotList list, session_.FetchSnapshots());
   const auto* guard = FindListedSnapshot(list, &proto::Snapshot::name, kImportSnapshotName);
-  if (guard == nullptr) return {};
+  if (guard == nullptr) return guard_id_ == 0 ? Status() : MakeTakeoverError();
+  if (guard_id_ != 0 && guard->snapshot_id() != guard_id_) return MakeTakeoverError();
   // The open fences the writes that the failed import still has in progress.
   CLEAT_ASSIGN_OR_RETURN(auto volume, session_.OpenAsImporter());
   if (const auto* leftover =

@@ -2,6 +2,7 @@
 
 #include "cli/backup/backup_session.h"
 #include "cli/backup/transfer_progress.h"
+#include "rpc/admin_methods.h"
 
 namespace cleat::backup {
 
@@ -20,6 +21,7 @@ class Importer {
 
  private:
   Status ImportIntoNewVolume();
+  Status DeleteOwnVolume(const proto::VolumeSummary& volume);
   Status ImportIntoExistingVolume();
   Status CheckTarget(const proto::SnapshotList& list);
   Status CheckUnchangedSinceBase(const proto::SnapshotList& list);
@@ -33,6 +35,8 @@ class Importer {
   StreamReader& stream_;
   const StreamHeader& header_;
   TransferProgress& progress_;
+  SnapshotId guard_id_ = 0;       // Of this import's kImportSnapshotName.
+  WriterEpoch writer_epoch_ = 0;  // Set once the volume is known to have no data beyond the base.
 };
 
 }  // namespace cleat::backup

@@ -295,6 +295,15 @@ Task<Result<VolumeId>> StoreNewVolume(LeaderContext& context, proto::CreateVolum
   co_return *creation->result;
 }
 
+Status CheckLatestWriter(const VolumeState& volume, WriterEpoch writer_epoch) {
+  const std::string& name = volume.record.name();
+  if (volume.record.writer_epoch() != writer_epoch) {
+    return {StatusCode::kFenced, "another writer has opened volume {}", name};
+  }
+  if (volume.has_pending_write) return {StatusCode::kUnavailable, "volume {} is changing", name};
+  return {};
+}
+
 Status CheckNotInUse(const LeaderContext& context, const VolumeState& volume) {
   if (!volume.record.snapshots().empty()) {
     return {StatusCode::kConflict, "volume {} has {} snapshots; delete them, or pass --force",
@@ -518,6 +527,9 @@ Task<Result<Empty>> DeleteVolume(LeaderContext& context, proto::DeleteVolumeRequ
   if (request.volume_id() != 0 && request.volume_id() != volume->GetId().value) {
     co_return Status(StatusCode::kNotFound, "volume {} with ID {} no longer exists", request.name(),
                      request.volume_id());
+  }
+  if (request.has_writer_epoch()) {
+    CLEAT_CO_RETURN_IF_ERROR(CheckLatestWriter(*volume, request.writer_epoch()));
   }
   if (!request.force()) CLEAT_CO_RETURN_IF_ERROR(CheckNotInUse(context, *volume));
   volume->is_being_deleted = true;
