@@ -44,7 +44,7 @@ Status Importer::Run() {
     return {StatusCode::kInvalidArgument, "the snapshot name {} is reserved",
             header_.snapshot.name};
   }
-  const Status status = session_.FetchSnapshots().status();
+  Status status = session_.FetchSnapshots().status();
   if (status.ok()) return ImportIntoExistingVolume();
   if (status.code() != StatusCode::kNotFound) return status;
   if (!header_.IsIncremental()) return ImportIntoNewVolume();
