@@ -81,6 +81,7 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [polling-cores](polling-cores.md) | How the cores in use follow the load |
 | [network-threads](network-threads.md) | When connections move to other threads |
 | [shard-path](shard-path.md) | What limits one shard, and why several are no better |
+| [shard-byte-work](shard-byte-work.md) | Why an overloaded shard leaves encoding and checksums to another thread |
 | [urgent-messages](urgent-messages.md) | Commits that pass other messages on a saturated shard, and what the network legs cost |
 | [name-lookups](name-lookups.md) | Why no name lookup blocks |
 | [tls-cost](tls-cost.md) | What TLS costs, and how that was lowered |

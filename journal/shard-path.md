@@ -103,4 +103,4 @@ Another cluster compared the scheduling rules while the host took 9%, so that no
 | The longer lead of writes over slices | The last row above. It has not been through the load sweep, nor measured on a quiet host |
 | One confirmation message for several chunks | Without any confirmation (`read_on_lease_alone`), the p99 at 24,000/s was 11, 13 and 23 ms. A batch would save an estimated 4% of the thread, and needs a negotiation with 0.2.0 |
 | Prefetching a payload before its checksum | 16 KiB from memory took 2.3 µs instead of 3.1 with the SSE4.2 code, and 1.7 instead of 2.0 with AVX-512. That is about 2% of the thread |
-| Encoding and verifying small payloads on the network threads | Not built. It is the largest part left, about a quarter of the thread, and would also keep payloads out of its cache |
+| Encoding and verifying small payloads on the network threads | About a quarter of the thread. It was [built later](shard-byte-work.md) |

@@ -28,15 +28,14 @@ constexpr std::array<uint32_t, 32> kBlockShiftMatrix = [] {
   return matrix;
 }();
 
-// Returns the checksum of some bytes followed by one block.
+}  // namespace
+
 uint32_t CombineCrcs(uint32_t preceding_crc, uint32_t block_crc) {
   for (size_t bit = 0; bit < kBlockShiftMatrix.size(); ++bit) {
     block_crc ^= (preceding_crc & uint32_t{1} << bit) != 0 ? kBlockShiftMatrix[bit] : 0;
   }
   return block_crc;
 }
-
-}  // namespace
 
 uint32_t ComputeCrc32c(std::string_view bytes, uint32_t preceding_crc) {
   if (bytes.empty()) return preceding_crc;

@@ -10,6 +10,9 @@ namespace cleat {
 // Returns the CRC32C of `bytes`, continuing from the checksum of any preceding bytes.
 uint32_t ComputeCrc32c(std::string_view bytes, uint32_t preceding_crc = 0);
 
+// Returns the checksum of some bytes followed by one block of kBlockBytes.
+uint32_t CombineCrcs(uint32_t preceding_crc, uint32_t block_crc);
+
 // The CRC32C of each kBlockBytes of some bytes. The last block may be shorter.
 using BlockCrcs = absl::InlinedVector<uint32_t, 4>;
 

@@ -379,6 +379,8 @@ inline constexpr int kReturnPeriodCount = 20;
 inline constexpr int kRebalancePeriodCount = 3;
 // A closed loop at depth 1 stays below this, and would only lose by a hand-over.
 inline constexpr double kSaturatedUtilization = 0.85;
+// A saturated loop that stays above this also hands over the buffers of its disk transfers.
+inline constexpr double kOverloadedUtilization = 0.45;
 // A loop is no longer saturated if, with the work of its connections, it would stay below this.
 inline constexpr double kLightUtilization = 0.7;
 // One more network thread is used above the first mean utilization, and one less if the others

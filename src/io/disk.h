@@ -7,6 +7,7 @@
 
 #include "base/buffer.h"
 #include "base/byte_range.h"
+#include "base/callback.h"
 #include "base/status.h"
 #include "base/task.h"
 
@@ -29,6 +30,10 @@ enum class Durability : uint8_t {
 
 constexpr bool IsDurable(Durability durability) { return durability >= Durability::kDurable; }
 
+// Processes the buffer of one read or write, possibly on another thread. It must own all that it
+// uses, since dropping the operation's Task does not stop it. The File's thread destroys it.
+using BufferProcessor = Callback<void(const Buffer&)>;
+
 // A file opened for direct I/O. Offsets, lengths and memory addresses are multiples of kBlockBytes.
 // Operations run concurrently and complete in any order. Dropping a Task, or destroying the File,
 // does not stop an operation. Not thread-safe.
@@ -41,6 +46,11 @@ class File {
   // Writes the concatenation of `buffers`, extending the file if needed.
   virtual Task<Status> Write(uint64_t offset, std::vector<Buffer> buffers,
                              Durability durability) = 0;
+  // As Read. `inspect` has run once if the result is a success.
+  virtual Task<Result<Buffer>> ReadAndInspect(ByteRange range, BufferProcessor inspect);
+  // As Write, and requires IsDurable(durability). `fill` runs once before it, whatever the result.
+  virtual Task<Status> FillAndWrite(uint64_t offset, Buffer buffer, Durability durability,
+                                    BufferProcessor fill);
   // Makes durable every change that completed before the call.
   virtual Task<Status> Sync() = 0;
   // Reserves space for `range`, extending the file if needed, so that writes to it cannot fail

@@ -44,11 +44,16 @@ void ChunkReader::PublishAll() {
       [this](const std::shared_ptr<LoggedRecord>& record) { records_.Publish(record); });
 }
 
-Task<Result<Buffer>> ChunkReader::Read(ByteRange range, WorkClass work_class) {
+Task<Result<Buffer>> ChunkReader::Read(ByteRange range) {
+  CLEAT_CO_ASSIGN_OR_RETURN(ReadBytes read, co_await Read(range, WorkClass::kForeground));
+  co_return std::move(read.bytes);
+}
+
+Task<Result<ReadBytes>> ChunkReader::Read(ByteRange range, WorkClass work_class) {
   return owner_.Detach(ReadPublished(range, work_class));
 }
 
-Task<Result<Buffer>> ChunkReader::ReadPublished(ByteRange range, WorkClass work_class) {
+Task<Result<ReadBytes>> ChunkReader::ReadPublished(ByteRange range, WorkClass work_class) {
   const ReplicaMetadata& durable = metadata_.GetDurable();
   CLEAT_CO_RETURN_IF_ERROR(ValidateChunkRange(range));
   while (metadata_.CheckUsable().ok() && image_.GetSeq() < durable.image_valid_at) {
@@ -56,7 +61,7 @@ Task<Result<Buffer>> ChunkReader::ReadPublished(ByteRange range, WorkClass work_
     co_await owner_.WaitForChange();
   }
   CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
-  if (range.empty()) co_return Buffer();
+  if (range.empty()) co_return ReadBytes();
   const OperationBarrier::Token token = image_.BeginRead();
   ExtentMap overlay;
   for (const ExtentMap* source : {&records_.GetPublished(), image_.FindApplyingExtents()}) {
@@ -67,7 +72,7 @@ Task<Result<Buffer>> ChunkReader::ReadPublished(ByteRange range, WorkClass work_
   }
   const ChunkView view = image_.MakeView(overlay, {work_class, metadata_.GetChunk().volume});
   CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes read, co_await view.Read(range));
-  if (read.corrupt_ranges.empty()) co_return std::move(read.bytes);
+  if (read.corrupt_ranges.empty()) co_return ReadBytes{std::move(read.bytes), read.crc};
   co_return damage_.CheckRead(read.corrupt_ranges);
 }
 

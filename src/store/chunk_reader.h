@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/buffer.h"
@@ -23,6 +24,11 @@ struct RangeDigest {
   bool has_recent_read_error = false;
 };
 
+struct ReadBytes {
+  Buffer bytes;
+  std::optional<uint32_t> crc;  // Their CRC32C, if their verification has computed it.
+};
+
 // Reads the contents of one replica. Read first waits for a checkpoint through `image_valid_at`.
 // That one ignores retention, but like any other it needs Checkpointer::SetStableSeq.
 class ChunkReader {
@@ -37,8 +43,8 @@ class ChunkReader {
   void PublishAll();
   // Returns the image overlaid with the published records, as of one instant between the call and
   // its completion (D1). Fails with kCorruptData rather than return a byte that fails its checksum.
-  Task<Result<Buffer>> Read(ByteRange range, WorkClass work_class);
-  Task<Result<Buffer>> Read(ByteRange range) { return Read(range, WorkClass::kForeground); }
+  Task<Result<ReadBytes>> Read(ByteRange range, WorkClass work_class);
+  Task<Result<Buffer>> Read(ByteRange range);
   // Describes what Read would return now, for a `range` that is not empty. It needs no I/O, so
   // holes are whole table pages: 2 MiB that no write has touched.
   Result<LeadingRun> FindLeadingRun(ByteRange range) const;
@@ -48,7 +54,7 @@ class ChunkReader {
   Task<Result<RangeDigest>> ComputeDigest(ByteRange range, Seq seq, uint64_t max_read_bytes);
 
  private:
-  Task<Result<Buffer>> ReadPublished(ByteRange range, WorkClass work_class);
+  Task<Result<ReadBytes>> ReadPublished(ByteRange range, WorkClass work_class);
   Task<Result<RangeDigest>> DigestAt(ByteRange range, Seq seq, uint64_t max_read_bytes);
   // Returns the part of the known damage in `range` that some snapshot still has.
   Task<Result<std::vector<ByteRange>>> FindSnapshotDamage(ByteRange range);

@@ -18,6 +18,14 @@ class RetryingDisk::RetryingFile final : public File {
   Task<Status> Write(uint64_t offset, std::vector<Buffer> buffers, Durability durability) override {
     return file_->Write(offset, std::move(buffers), durability);
   }
+  Task<Result<Buffer>> ReadAndInspect(ByteRange range, BufferProcessor inspect) override {
+    return disk_.retries_reads_ ? File::ReadAndInspect(range, std::move(inspect))
+                                : file_->ReadAndInspect(range, std::move(inspect));
+  }
+  Task<Status> FillAndWrite(uint64_t offset, Buffer buffer, Durability durability,
+                            BufferProcessor fill) override {
+    return file_->FillAndWrite(offset, std::move(buffer), durability, std::move(fill));
+  }
   Task<Status> Sync() override { return file_->Sync(); }
   Task<Status> Allocate(ByteRange range) override { return file_->Allocate(range); }
   Task<Status> PunchHole(ByteRange range) override { return file_->PunchHole(range); }

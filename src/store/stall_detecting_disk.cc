@@ -15,6 +15,13 @@ class StallDetectingDisk::TrackedFile final : public File {
   Task<Status> Write(uint64_t offset, std::vector<Buffer> buffers, Durability durability) override {
     return disk_.Track(file_->Write(offset, std::move(buffers), durability));
   }
+  Task<Result<Buffer>> ReadAndInspect(ByteRange range, BufferProcessor inspect) override {
+    return disk_.Track(file_->ReadAndInspect(range, std::move(inspect)));
+  }
+  Task<Status> FillAndWrite(uint64_t offset, Buffer buffer, Durability durability,
+                            BufferProcessor fill) override {
+    return disk_.Track(file_->FillAndWrite(offset, std::move(buffer), durability, std::move(fill)));
+  }
   Task<Status> Sync() override { return disk_.Track(file_->Sync()); }
   Task<Status> Allocate(ByteRange range) override { return disk_.Track(file_->Allocate(range)); }
   Task<Status> PunchHole(ByteRange range) override { return disk_.Track(file_->PunchHole(range)); }

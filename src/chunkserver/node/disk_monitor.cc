@@ -42,12 +42,23 @@ class DiskMonitor::TrackedFile final : public File {
     return VerifyAfter(std::move(write), link_, /*checks_size=*/true);
   }
 
+  Task<Status> FillAndWrite(uint64_t offset, Buffer buffer, Durability durability,
+                            BufferProcessor fill) override {
+    CLEAT_CHECK(IsDurable(durability));
+    return VerifyAfter(file_->FillAndWrite(offset, std::move(buffer), durability, std::move(fill)),
+                       link_, /*checks_size=*/true);
+  }
+
   // A truncated image costs only its replica, so the store looks for that itself.
   Task<Status> Sync() override { return VerifyAfter(file_->Sync(), link_, /*checks_size=*/false); }
 
   Task<Result<Buffer>> Read(ByteRange range) override {
     return link_->registry.IsUnreadable() ? ReadWhenReadable(file_, range, link_)
                                           : file_->Read(range);
+  }
+  Task<Result<Buffer>> ReadAndInspect(ByteRange range, BufferProcessor inspect) override {
+    return link_->registry.IsUnreadable() ? File::ReadAndInspect(range, std::move(inspect))
+                                          : file_->ReadAndInspect(range, std::move(inspect));
   }
   Task<Status> Allocate(ByteRange range) override { return file_->Allocate(range); }
   Task<Status> PunchHole(ByteRange range) override { return file_->PunchHole(range); }

@@ -21,6 +21,11 @@ Status TranslateSnapshotError(const Status& status, const DamageRepairer& repair
   return {is_deleted ? StatusCode::kOutOfRange : StatusCode::kUnavailable, "{}", status.message()};
 }
 
+Task<Result<ReadBytes>> ConvertToReadBytes(Task<Result<Buffer>> read) {
+  CLEAT_CO_ASSIGN_OR_RETURN(Buffer bytes, co_await read);
+  co_return ReadBytes{std::move(bytes)};
+}
+
 }  // namespace
 
 void ReadService::Read(ByteRange range, ClientReply reply, SnapshotId snapshot_id) {
@@ -99,7 +104,7 @@ Task<> ReadService::ReadLocalReplica(std::unique_ptr<PendingRead> read) {
     reply.SendStatus(Status(StatusCode::kOverloaded, "earlier responses are still unread"));
     co_return;
   }
-  Result<Buffer> data = co_await ReadOnce(range, work_class, read->snapshot_id);
+  Result<ReadBytes> data = co_await ReadOnce(range, work_class, read->snapshot_id);
   if (!data.ok() && read->snapshot_id != 0) {
     co_return reply.SendStatus(TranslateSnapshotError(data.status(), repairer_));
   }
@@ -109,8 +114,10 @@ Task<> ReadService::ReadLocalReplica(std::unique_ptr<PendingRead> read) {
   replica_.GetVolume().waits.primary.Add(PrimaryWait::kDisk, read_time - arrival_time);
   Packet<ReadResponse>& response = read->response;
   response.trailer = EncodeDiskLatency(read_time - std::exchange(read->start_time, read_time));
-  response.payload = *std::move(data);
-  if (is_bulk) {
+  response.payload = std::move(data->bytes);
+  if (data->crc) {
+    response.body.payload_crc = *data->crc;
+  } else if (is_bulk) {
     response.body.payload_crc =
         co_await ComputeCrc32cInSlices(context_.runtime.executor, response.payload);
     read->start_time = context_.Now();
@@ -133,15 +140,17 @@ Task<> ReadService::SendChanges(std::unique_ptr<PendingRead> read, ListChangesRe
       {changes->range.end(), sequencer_.GetWriterEpoch()}, Buffer::CopyFrom(runs)});
 }
 
-Task<Result<Buffer>> ReadService::ReadOnce(ByteRange range, WorkClass work_class,
-                                           SnapshotId snapshot_id) {
-  Task<Result<Buffer>> data = snapshot_id == 0 ? replica_.GetReader().Read(range, work_class)
-                                               : replica_.GetStored().GetSnapshotReader().Read(
-                                                     snapshot_id, range, work_class);
+Task<Result<ReadBytes>> ReadService::ReadOnce(ByteRange range, WorkClass work_class,
+                                              SnapshotId snapshot_id) {
+  Task<Result<ReadBytes>> data =
+      snapshot_id == 0 ? replica_.GetReader().Read(range, work_class)
+                       : ConvertToReadBytes(replica_.GetStored().GetSnapshotReader().Read(
+                             snapshot_id, range, work_class));
   return data.IsDone() ? std::move(data) : TrackDiskRead(std::move(data), work_class);
 }
 
-Task<Result<Buffer>> ReadService::TrackDiskRead(Task<Result<Buffer>> data, WorkClass work_class) {
+Task<Result<ReadBytes>> ReadService::TrackDiskRead(Task<Result<ReadBytes>> data,
+                                                   WorkClass work_class) {
   ReadCounts& counts = read_counts_[read_period_];
   const uint32_t foreground_count = work_class == WorkClass::kForeground ? 1 : 0;
   ++counts.total;
@@ -153,8 +162,8 @@ Task<Result<Buffer>> ReadService::TrackDiskRead(Task<Result<Buffer>> data, WorkC
   co_return co_await data;
 }
 
-Task<Result<Buffer>> ReadService::RepairAndRead(ByteRange range, WorkClass work_class,
-                                                Status status) {
+Task<Result<ReadBytes>> ReadService::RepairAndRead(ByteRange range, WorkClass work_class,
+                                                   Status status) {
   bool has_failed_repair = false;
   // Each repair covers the first damaged step, so a large range may need several.
   for (uint64_t attempts_left = kMaxFailedAttempts + range.length / kRepairStepBytes;
@@ -172,7 +181,7 @@ Task<Result<Buffer>> ReadService::RepairAndRead(ByteRange range, WorkClass work_
     } else if (!status.ok()) {
       break;
     }
-    Result<Buffer> data = co_await ReadOnce(range, work_class);
+    Result<ReadBytes> data = co_await ReadOnce(range, work_class);
     if (data.ok()) co_return data;
     status = data.status();
   }

@@ -58,11 +58,12 @@ class ReadService {
   // Suspends only for the disk, or if the read is large.
   Task<> ReadLocalReplica(std::unique_ptr<PendingRead> read);
   Task<> SendChanges(std::unique_ptr<PendingRead> read, ListChangesRequest request);
-  Task<Result<Buffer>> ReadOnce(ByteRange range, WorkClass work_class, SnapshotId snapshot_id = 0);
+  Task<Result<ReadBytes>> ReadOnce(ByteRange range, WorkClass work_class,
+                                   SnapshotId snapshot_id = 0);
   // Includes `data` in `read_counts_` until it completes.
-  Task<Result<Buffer>> TrackDiskRead(Task<Result<Buffer>> data, WorkClass work_class);
+  Task<Result<ReadBytes>> TrackDiskRead(Task<Result<ReadBytes>> data, WorkClass work_class);
   // Continues a read that has failed with `status`. Fails with kCorruptData or kUnavailable.
-  Task<Result<Buffer>> RepairAndRead(ByteRange range, WorkClass work_class, Status status);
+  Task<Result<ReadBytes>> RepairAndRead(ByteRange range, WorkClass work_class, Status status);
   // Both require the confirmation of `read.round`.
   void SendData(PendingRead& read);
   void SendLeadingRun(PendingRead& read);

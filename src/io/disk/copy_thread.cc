@@ -13,9 +13,11 @@ void CopyThread::Submit(std::unique_ptr<Job> job) {
 }
 
 void CopyThread::SubmitBatch() {
+  batch_->submit_time = home_.Now();
   loop_->Post([this, batch = std::move(batch_)] {
     for (std::unique_ptr<Job>& job : batch->jobs) {
-      const Duration delay = job->due_time - loop_->Now();
+      const Duration delay =
+          job->Prepare() ? job->delay : batch->submit_time + job->delay - loop_->Now();
       loop_->Schedule(delay, [this, job = std::move(job)]() mutable { StartJob(std::move(job)); });
     }
   });

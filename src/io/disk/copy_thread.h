@@ -14,12 +14,14 @@ class CopyThread {
  public:
   struct Job : FreeListAllocated {
     virtual ~Job() = default;
-    // On the thread, no earlier than `due_time`. Repeated until it returns true.
+    // On the thread, first. Returns whether it had work, which `delay` then follows.
+    virtual bool Prepare() = 0;
+    // On the thread, no earlier than `delay` after the hand-off. Repeated until it returns true.
     virtual bool CopyPart() = 0;
     // On the home loop, afterwards.
     virtual void Finish() = 0;
 
-    Instant due_time;
+    Duration delay{};
     bool is_foreground = false;  // Other jobs let it pass between their parts.
   };
 
@@ -27,12 +29,12 @@ class CopyThread {
       : home_(home), loop_(std::move(loop)) {}
   ~CopyThread() { loop_->Stop(nullptr); }
 
-  // The hand-off overlaps the time until the job is due.
   void Submit(std::unique_ptr<Job> job);
 
  private:
   struct Batch : FreeListAllocated {
-    absl::InlinedVector<std::unique_ptr<Job>, 7> jobs;
+    absl::InlinedVector<std::unique_ptr<Job>, 6> jobs;
+    Instant submit_time;
   };
 
   void SubmitBatch();

@@ -32,9 +32,16 @@ class EmulatedFile final : public UringFile {
 
  private:
   struct CopyJob final : CopyThread::Job {
+    bool Prepare() override {
+      if (transfer->IsRead() || !transfer->needs_processing) return false;
+      transfer->ProcessBuffer();
+      return true;
+    }
     // Ends at the last system call, or at one that fails or is short.
     bool CopyPart() override {
       result = file->CopyBytes(*transfer);
+      if (processes_buffer && std::cmp_equal(result, transfer->remaining.length))
+        transfer->ProcessBuffer();
       if (result != kMaxBytesPerSystemCall ||
           transfer->remaining.length == kMaxBytesPerSystemCall) {
         return true;
@@ -50,6 +57,7 @@ class EmulatedFile final : public UringFile {
     std::shared_ptr<EmulatedFile> file;
     std::unique_ptr<Transfer> transfer;
     int64_t result = 0;
+    bool processes_buffer = false;  // In place of the helper of a real disk.
   };
 
   std::shared_ptr<EmulatedFile> GetSelf() {
@@ -76,6 +84,7 @@ class EmulatedFile final : public UringFile {
   }
 
   void StartTransfer(std::unique_ptr<Transfer> transfer) override {
+    if (!GetLoop().IsOverloaded() && !transfer->IsRead()) transfer->ProcessBuffer();
     Duration delay = GetLatency(transfer->remaining.length);
     if (!transfer->IsRead() && transfer->remaining.length >= kInjectedBulkWriteBytes) {
       delay += latency_.bulk_write;
@@ -86,7 +95,8 @@ class EmulatedFile final : public UringFile {
     if (is_on_tmpfs_ && (may_block || GetLoop().IsSaturated())) {
       if (allocates) ++allocating_write_count_;
       auto job = std::make_unique<CopyJob>();
-      job->due_time = GetLoop().Now() + delay;
+      job->delay = delay;
+      job->processes_buffer = GetLoop().IsOverloaded();
       job->is_foreground = IsForeground(*transfer);
       job->file = GetSelf();
       job->transfer = std::move(transfer);
@@ -94,7 +104,7 @@ class EmulatedFile final : public UringFile {
           .Submit(std::move(job));
     }
     RunAfterDelay(delay, [self = GetSelf(), transfer = std::move(transfer)]() mutable {
-      self->ContinueTransfer(std::move(transfer));
+      self->UringFile::StartTransfer(std::move(transfer));
     });
   }
 

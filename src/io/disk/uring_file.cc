@@ -53,24 +53,43 @@ UringFile::~UringFile() {
                        nullptr);
 }
 
-Task<Result<Buffer>> UringFile::Read(ByteRange range) {
+Task<Result<Buffer>> UringFile::Read(ByteRange range) { return ReadAndInspect(range, nullptr); }
+
+Task<Result<Buffer>> UringFile::ReadAndInspect(ByteRange range, BufferProcessor inspect) {
   const Promise<Result<Buffer>> promise;
-  RunTransfer(std::nullopt, range.offset, {Buffer::AllocateAligned(range.length)},
+  Buffers buffers;
+  buffers.push_back(Buffer::AllocateAligned(range.length));
+  RunTransfer(std::nullopt, range.offset, std::move(buffers), std::move(inspect),
               [promise](Status status, Transfer& transfer) {
-                status.ok() ? promise.Set(std::move(transfer.buffers[0]))
-                            : promise.Set(std::move(status));
+                if (!status.ok()) return promise.Set(std::move(status));
+                promise.Set(std::move(transfer.buffers[0]));
               });
   return promise.GetTask();
 }
 
 Task<Status> UringFile::Write(uint64_t offset, std::vector<Buffer> buffers, Durability durability) {
+  return RunWrite(offset,
+                  Buffers(std::move_iterator(buffers.begin()), std::move_iterator(buffers.end())),
+                  durability, nullptr);
+}
+
+Task<Status> UringFile::FillAndWrite(uint64_t offset, Buffer buffer, Durability durability,
+                                     BufferProcessor fill) {
+  Buffers buffers;
+  buffers.push_back(std::move(buffer));
+  return RunWrite(offset, std::move(buffers), durability, std::move(fill));
+}
+
+Task<Status> UringFile::RunWrite(uint64_t offset, Buffers buffers, Durability durability,
+                                 BufferProcessor fill) {
   if (reserve_ && IsDurable(durability)) reserve_->Refill();
   if (reserve_ && reserve_->RefusesWrite(durability)) {
     reserve_->Refill();
+    if (fill) fill(buffers.front());
     return MakeCompletedTask(Status::FromErrno(ENOSPC, "write " + path_));
   }
   const Promise<Status> promise;
-  RunTransfer(durability, offset, std::move(buffers),
+  RunTransfer(durability, offset, std::move(buffers), std::move(fill),
               [promise](Status status, Transfer&) { promise.Set(std::move(status)); });
   return promise.GetTask();
 }
@@ -131,18 +150,41 @@ void UringFile::SubmitOperation(Operation operation) {
       });
 }
 
-void UringFile::RunTransfer(std::optional<Durability> durability, uint64_t offset,
-                            std::vector<Buffer> buffers, Callback<void(Status, Transfer&)> finish) {
+void UringFile::RunTransfer(std::optional<Durability> durability, uint64_t offset, Buffers buffers,
+                            BufferProcessor processor, Callback<void(Status, Transfer&)> finish) {
   ByteRange range = {.offset = offset};
   for (const Buffer& buffer : buffers) {
     if (!buffer.empty()) CheckAligned({reinterpret_cast<uintptr_t>(buffer.data()), buffer.size()});
     range.length += buffer.size();
   }
   CheckAligned(range);
-  auto transfer = std::make_unique<Transfer>(FreeListAllocated(), durability, range.length, range,
-                                             std::move(buffers), std::move(finish));
-  if (range.empty()) return transfer->Finish({});
-  StartTransfer(std::move(transfer));
+  auto transfer =
+      std::make_unique<Transfer>(FreeListAllocated(), durability, range.length, range,
+                                 std::move(buffers), std::move(finish), std::move(processor));
+  transfer->needs_processing = transfer->processor != nullptr;
+  if (!range.empty()) return StartTransfer(std::move(transfer));
+  transfer->ProcessBuffer();
+  transfer->Finish({});
+}
+
+void UringFile::StartTransfer(std::unique_ptr<Transfer> transfer) {
+  transfer->IsRead() ? ContinueTransfer(std::move(transfer))
+                     : ProcessAndResume(std::move(transfer));
+}
+
+void UringFile::ProcessAndResume(std::unique_ptr<Transfer> transfer) {
+  if (transfer->needs_processing && loop_.IsOverloaded()) {
+    return loop_.SelectHelper().Post(
+        [self = shared_from_this(), transfer = std::move(transfer)]() mutable {
+          transfer->ProcessBuffer();
+          EventLoop& home = self->loop_;
+          home.Post([self = std::move(self), transfer = std::move(transfer)]() mutable {
+            self->ProcessAndResume(std::move(transfer));
+          });
+        });
+  }
+  transfer->ProcessBuffer();
+  transfer->IsRead() ? transfer->Finish({}) : ContinueTransfer(std::move(transfer));
 }
 
 void UringFile::ContinueTransfer(std::unique_ptr<Transfer> transfer) {
@@ -184,11 +226,13 @@ void UringFile::HandleTransferResult(std::unique_ptr<Transfer> transfer, int64_t
                     transfer->remaining.length, transfer->remaining.offset, path_)));
   }
   transfer->Advance(result);
-  if (transfer->remaining.empty()) return transfer->Finish({});
+  if (transfer->remaining.empty()) {
+    return is_read ? ProcessAndResume(std::move(transfer)) : transfer->Finish({});
+  }
   const bool at_end_of_file = is_read && (result == 0 || result % kBlockBytes != 0);
   if (!at_end_of_file) return ContinueTransfer(std::move(transfer));
   std::memset(transfer->buffers[0].data() + transfer->buffer_offset, 0, transfer->remaining.length);
-  transfer->Finish({});
+  ProcessAndResume(std::move(transfer));
 }
 
 }  // namespace cleat

@@ -33,25 +33,36 @@ class UringFile : public File, public std::enable_shared_from_this<UringFile> {
 
   Task<Result<Buffer>> Read(ByteRange range) override;
   Task<Status> Write(uint64_t offset, std::vector<Buffer> buffers, Durability durability) override;
+  Task<Result<Buffer>> ReadAndInspect(ByteRange range, BufferProcessor inspect) override;
+  Task<Status> FillAndWrite(uint64_t offset, Buffer buffer, Durability durability,
+                            BufferProcessor fill) override;
   Task<Status> Sync() override;
   Task<Status> Allocate(ByteRange range) override;
   Task<Status> PunchHole(ByteRange range) override;
   Task<Result<uint64_t>> GetSize() override;
 
  protected:
+  using Buffers = absl::InlinedVector<Buffer, 1>;
+
   // The state of one read or write, which may take several system calls.
   struct Transfer : FreeListAllocated {
     std::optional<Durability> durability;  // Absent for a read.
     uint64_t total_bytes = 0;
     ByteRange remaining;
-    std::vector<Buffer> buffers;
+    Buffers buffers;
     Callback<void(Status, Transfer&)> finish;
+    BufferProcessor processor;  // May be null.
+    bool needs_processing = false;
     size_t buffer_index = 0;
     size_t buffer_offset = 0;
-    absl::InlinedVector<iovec, 4> vectors;
+    absl::InlinedVector<iovec, 2> vectors;
 
     bool IsRead() const { return !durability; }
     void Finish(Status status) { finish(std::move(status), *this); }
+    // Runs `processor`, unless it has run.
+    void ProcessBuffer() {
+      if (std::exchange(needs_processing, false)) processor(buffers.front());
+    }
     // Points `vectors` at up to `max_bytes` of the remaining range.
     void FillVectors(uint64_t max_bytes);
     void Advance(uint64_t byte_count);
@@ -65,9 +76,7 @@ class UringFile : public File, public std::enable_shared_from_this<UringFile> {
   };
 
   // Only the emulated disk overrides these.
-  virtual void StartTransfer(std::unique_ptr<Transfer> transfer) {
-    ContinueTransfer(std::move(transfer));
-  }
+  virtual void StartTransfer(std::unique_ptr<Transfer> transfer);
   virtual void ContinueTransfer(std::unique_ptr<Transfer> transfer);
   virtual void StartOperation(Operation operation) { SubmitOperation(std::move(operation)); }
 
@@ -83,8 +92,12 @@ class UringFile : public File, public std::enable_shared_from_this<UringFile> {
  private:
   Task<Status> RunOperation(const char* verb, std::function<void(io_uring_sqe*)> prepare);
   Task<Status> RunFallocate(const char* verb, int mode, ByteRange range);
-  void RunTransfer(std::optional<Durability> durability, uint64_t offset,
-                   std::vector<Buffer> buffers, Callback<void(Status, Transfer&)> finish);
+  Task<Status> RunWrite(uint64_t offset, Buffers buffers, Durability durability,
+                        BufferProcessor fill);
+  // Runs the processor, here or on a helper. Then it finishes a read, or submits a write.
+  void ProcessAndResume(std::unique_ptr<Transfer> transfer);
+  void RunTransfer(std::optional<Durability> durability, uint64_t offset, Buffers buffers,
+                   BufferProcessor processor, Callback<void(Status, Transfer&)> finish);
 
   EventLoop& loop_;
   UniqueFd fd_;

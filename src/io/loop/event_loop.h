@@ -64,6 +64,11 @@ class EventLoop final  // NOLINT(clang-analyzer-optin.performance.Padding)
   // Whether work that another thread can do should leave this loop. Its NetworkThreadPool decides.
   bool IsSaturated() const { return is_saturated_; }
   void SetSaturated(bool is_saturated) { is_saturated_ = is_saturated; }
+  // Whether it is busy even without its connections, so that foreground work should leave it too.
+  bool IsOverloaded() const { return is_overloaded_ && select_helper_; }
+  void SetOverloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
+  // Returns the loop for such work. Requires IsOverloaded().
+  EventLoop& SelectHelper() { return *select_helper_(UINT64_MAX); }
   // Whether the loop may spin at present, which shows that the machine has spare cores.
   bool IsPolling() const { return polling_ && !polling_policy_.IsSuspended(Now()); }
 
@@ -137,6 +142,7 @@ class EventLoop final  // NOLINT(clang-analyzer-optin.performance.Padding)
   const bool polling_;
   bool is_fork_guarded_ = false;
   bool is_saturated_ = false;
+  bool is_overloaded_ = false;
   io_uring ring_ = {};
   size_t operation_count_ = 0;
   bool stopping_ = false;

@@ -84,6 +84,7 @@ void NetworkThreadPool::FinishSamplePeriod() {
   }
   saturation_.AddSample(home_sample);
   home_.SetSaturated(saturation_.IsSaturated());
+  home_.SetOverloaded(saturation_.IsOverloaded());
   if (!foreground_.entries.empty() || !background_.entries.empty() || home_.IsSaturated())
     StartSamplePeriod();
 }

@@ -29,6 +29,10 @@ void SaturationDetector::AddSample(const Sample& sample) {
   }
 }
 
+bool SaturationDetector::IsOverloaded() const {
+  return is_saturated_ && home_utilization_ > kOverloadedUtilization;
+}
+
 std::optional<size_t> ThreadBalancer::AddSample(const Sample& sample) {
   std::ranges::fill(thread_costs_, 0);
   uint64_t total_cost = 0;

@@ -24,6 +24,7 @@ class SaturationDetector {
   void AddSample(const Sample& sample);
   // Whether every active connection should be offloaded, and not only those with bulk frames.
   bool IsSaturated() const { return is_saturated_; }
+  bool IsOverloaded() const;
 
  private:
   bool is_saturated_ = false;

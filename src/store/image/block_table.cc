@@ -24,7 +24,10 @@ BlockChecksum BlockChecksum::Compute(std::string_view block, uint32_t crc, uint6
 }
 
 bool BlockChecksum::Matches(std::string_view block, uint64_t offset) const {
-  const uint32_t crc = ComputeCrc32c(block);
+  return Matches(block, ComputeCrc32c(block), offset);
+}
+
+bool BlockChecksum::Matches(std::string_view block, uint32_t crc, uint64_t offset) const {
   return value == (has_hash ? Compute(block, crc, offset).value : crc);
 }
 

@@ -95,6 +95,8 @@ struct BlockChecksum {
   // `crc` is the CRC32C that `block` had when it was received. `offset` is in the chunk.
   static BlockChecksum Compute(std::string_view block, uint32_t crc, uint64_t offset);
   bool Matches(std::string_view block, uint64_t offset) const;
+  // `crc` is the present CRC32C of `block`.
+  bool Matches(std::string_view block, uint32_t crc, uint64_t offset) const;
 
   uint32_t value = 0;
   bool has_hash = false;  // Logs before version 4 had images with the CRC32C alone.

@@ -44,6 +44,27 @@ bool IsDistinctiveCrc(const TablePage& table, uint32_t crc) {
   return block_count == 1 && crc != 0 && crc != UINT32_MAX && crc != kCrc32cResidue;
 }
 
+// Verifies the blocks of one read, on any thread.
+struct BlockVerifier {
+  void VerifyBlocks(const Buffer& bytes) {
+    crc = 0;
+    for (size_t index = 0; index < checksums.size(); ++index) {
+      const std::string_view block = bytes.view().substr(index * kBlockBytes, kBlockBytes);
+      const uint64_t offset = first_offset + index * kBlockBytes;
+      const uint32_t block_crc = ComputeCrc32c(block);
+      crc = CombineCrcs(*crc, block_crc);
+      if (!checksums[index].Matches(block, block_crc, offset)) {
+        corrupt_ranges.push_back({offset, kBlockBytes});
+      }
+    }
+  }
+
+  uint64_t first_offset = 0;
+  BlockChecksums checksums;
+  std::optional<uint32_t> crc;  // Absent until VerifyBlocks.
+  std::vector<ByteRange> corrupt_ranges;
+};
+
 VerifiedBytes MakeUnreadableBytes(ByteRange range) {
   CLEAT_COVER("store_could_not_read_image");
   return {AllocateZeros(range.length), {range}, /*has_read_error=*/true};
@@ -192,7 +213,7 @@ Task<Status> Image::RemoveFile() {
   co_return status.code() == StatusCode::kNotFound ? Status() : status;
 }
 
-Task<Result<Buffer>> Image::ReadFile(ByteRange file_range) {
+Task<Result<Buffer>> Image::ReadFile(ByteRange file_range, BufferProcessor inspect) {
   std::shared_ptr<File> file = context_.files.Find(cache_key_);
   if (!file) {
     auto opened = co_await OpenFile(OpenMode::kExisting);
@@ -203,7 +224,9 @@ Task<Result<Buffer>> Image::ReadFile(ByteRange file_range) {
     if (!opened.ok()) co_return Status(StatusCode::kUnavailable, "{}", opened.status());
     file = *std::move(opened);
   }
-  Result<Buffer> bytes = co_await file->Read(file_range);
+  const Task<Result<Buffer>> read =
+      inspect ? file->ReadAndInspect(file_range, std::move(inspect)) : file->Read(file_range);
+  Result<Buffer> bytes = co_await read;
   if (bytes.ok()) {
     sector_errors_.erase(sector_errors_.lower_bound(file_range.offset),
                          sector_errors_.lower_bound(file_range.end()));
@@ -376,27 +399,26 @@ Task<Result<VerifiedBytes>> Image::ReadSlot(ByteRange range, const TablePage& ta
 
 Task<Result<VerifiedBytes>> Image::ReadAndVerify(ByteRange range, BlockState slot,
                                                  BlockChecksums checksums) {
-  Result<Buffer> bytes = co_await ReadFile({GetFileOffset(range.offset, slot), range.length});
+  const auto verifier = std::allocate_shared<BlockVerifier>(FreeListAllocator<char>(), range.offset,
+                                                            std::move(checksums));
+  BufferProcessor verify = [verifier](const Buffer& blocks) { verifier->VerifyBlocks(blocks); };
+  Result<Buffer> bytes =
+      co_await ReadFile({GetFileOffset(range.offset, slot), range.length}, std::move(verify));
   if (bytes.status().code() == StatusCode::kIoError) {
-    if (checksums.size() == 1) co_return MakeUnreadableBytes(range);
+    if (range.length == kBlockBytes) co_return MakeUnreadableBytes(range);
     // One bad sector fails a whole read.
     ReadTasks reads;
-    for (size_t index = 0; index < checksums.size(); ++index) {
+    for (size_t index = 0; index < verifier->checksums.size(); ++index) {
       reads.push_back(ReadAndVerify({range.offset + index * kBlockBytes, kBlockBytes}, slot,
-                                    {checksums[index]}));
+                                    {verifier->checksums[index]}));
     }
     co_return co_await Concatenate(std::move(reads), range.length);
   }
   CLEAT_CO_RETURN_IF_ERROR(bytes);
-  VerifiedBytes result{*std::move(bytes)};
-  for (size_t index = 0; index < checksums.size(); ++index) {
-    const std::string_view block = result.bytes.view().substr(index * kBlockBytes, kBlockBytes);
-    const uint64_t offset = range.offset + index * kBlockBytes;
-    if (!checksums[index].Matches(block, offset)) {
-      result.corrupt_ranges.push_back({offset, kBlockBytes});
-    }
-  }
-  co_return result;
+  if (!verifier->crc) verifier->VerifyBlocks(*bytes);
+  co_return VerifiedBytes{.bytes = *std::move(bytes),
+                          .corrupt_ranges = std::move(verifier->corrupt_ranges),
+                          .crc = verifier->crc};
 }
 
 Task<Result<BlockFragments>> Image::LoadFragments(uint64_t offset, PageGeneration generation) {

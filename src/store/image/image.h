@@ -33,6 +33,7 @@ struct VerifiedBytes {
   std::vector<ByteRange> corrupt_ranges;  // In the chunk. `bytes` has no meaning there.
   // Some of `corrupt_ranges` could not be read, and may be intact. They must not become kDamaged.
   bool has_read_error = false;
+  std::optional<uint32_t> crc;  // Of `bytes`, if it is known. Whatever changes them resets it.
 };
 
 // Returns the offsets of the blocks in which a corrupt range starts or ends.
@@ -197,8 +198,9 @@ class Image {
   // Fails if every attempt to open or create the file has failed for some seconds.
   Status CheckOpenFailure() const;
   Task<Result<std::shared_ptr<File>>> OpenFile(OpenMode mode);
-  // Fails with kIoError if the bytes are unreadable or the file is missing.
-  Task<Result<Buffer>> ReadFile(ByteRange file_range);
+  // Fails with kIoError if the bytes are unreadable or the file is missing. `inspect` does not
+  // run for the zeros that replace a bad sector.
+  Task<Result<Buffer>> ReadFile(ByteRange file_range, BufferProcessor inspect = nullptr);
   // For a block of the file whose read has just failed. See TrackBadSectors.
   Task<bool> IsBadSector(uint64_t file_offset);
   // The page is mapped. A failure is not cached.

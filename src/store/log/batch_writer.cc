@@ -15,17 +15,29 @@ constexpr Duration kLatencySampleLifetime = 2s;
 
 }  // namespace
 
-Task<Status> BatchWriter::WriteAtOnce(BatchEncoder& encoder) {
-  const uint64_t block_count = encoder.CountRemainingBlocks();
-  if (block_count > kSequentialIoBytes / kBlockBytes + kFramingBlockCount) {
-    return WriteInBackground(encoder, WorkClass::kReplication, nullptr);
-  }
-  const uint64_t position = encoder.GetPosition();
-  return WriteBlocks(position, encoder.EncodeBlocks(block_count), Durability::kDurable);
+void BatchEncoding::FillBlocks(const Buffer& blocks) {
+  encoder.FillBlocks(blocks);
+  if (!encoder.IsDone()) return;
+  for (const std::shared_ptr<LogEntry>& entry : unhashed_entries) entry->ComputeImageChecksums();
 }
 
-Task<Status> BatchWriter::WriteInBackground(BatchEncoder& encoder, WorkClass work_class,
+Task<Status> BatchWriter::WriteAtOnce(BatchEncoding& encoding) {
+  const BatchEncoder& encoder = encoding.encoder;
+  const uint64_t block_count = encoder.CountRemainingBlocks();
+  if (block_count > kSequentialIoBytes / kBlockBytes + kFramingBlockCount) {
+    return WriteInBackground(encoding, WorkClass::kReplication, nullptr);
+  }
+  const uint64_t position = encoder.GetPosition();
+  Buffer blocks = encoder.AllocateBlocks(block_count);
+  auto fill = [owned = std::make_unique<BatchEncoding>(std::move(encoding))](const Buffer& output) {
+    owned->FillBlocks(output);
+  };
+  return WriteBlocks(position, std::move(blocks), Durability::kDurable, std::move(fill));
+}
+
+Task<Status> BatchWriter::WriteInBackground(BatchEncoding& encoding, WorkClass work_class,
                                             Callback<> on_start) {
+  BatchEncoder& encoder = encoding.encoder;
   const uint64_t batch_bytes = encoder.CountRemainingBlocks() * kBlockBytes;
   TaskWindow writes;
   while (!encoder.IsDone() && !writes.HasFailed()) {
@@ -37,29 +49,31 @@ Task<Status> BatchWriter::WriteInBackground(BatchEncoder& encoder, WorkClass wor
     DiskScheduler::Permit permit =
         co_await disk_.Acquire({work_class}, block_count * kBlockBytes, batch_bytes);
     const Buffer blocks = encoder.AllocateBlocks(block_count);
-    writes.Add(disk_.Track(std::move(permit), EncodeAndWrite(encoder, blocks, queue_time)));
+    writes.Add(disk_.Track(std::move(permit), EncodeAndWrite(encoding, blocks, queue_time)));
     encoder.SkipBlocks(blocks);
     if (on_start) std::exchange(on_start, nullptr)();
   }
   co_return co_await writes.Drain();
 }
 
-Task<Status> BatchWriter::EncodeAndWrite(BatchEncoder encoder, Buffer blocks,
+Task<Status> BatchWriter::EncodeAndWrite(BatchEncoding encoding, Buffer blocks,
                                          TimeList::iterator queue_time) {
-  const uint64_t position = encoder.GetPosition();
+  const uint64_t position = encoding.encoder.GetPosition();
   co_await runtime_.executor.RunBulkWork(
       blocks.size(),
-      [encoder = std::move(encoder), blocks]() mutable { encoder.FillBlocks(blocks); });
+      [encoding = std::move(encoding), blocks]() mutable { encoding.FillBlocks(blocks); });
   write_queue_times_.erase(queue_time);
   co_return co_await WriteBlocks(position, std::move(blocks), Durability::kDurableBackground);
 }
 
-Task<Status> BatchWriter::WriteBlocks(uint64_t position, Buffer blocks, Durability durability) {
+Task<Status> BatchWriter::WriteBlocks(uint64_t position, Buffer blocks, Durability durability,
+                                      BufferProcessor fill) {
   const auto start_time = write_start_times_.insert(write_start_times_.end(), runtime_.clock.Now());
   written_bytes_ += blocks.size();
-  Status status;
-  while (ShouldRepeat(status = co_await file_.Write(position, blocks, durability))) {
+  Status status = co_await file_.Write(position, blocks, durability, std::move(fill));
+  while (ShouldRepeat(status)) {
     co_await Sleep(runtime_.clock, kSharedRetryDelay);
+    status = co_await file_.Write(position, blocks, durability);
   }
   const Instant now = runtime_.clock.Now();
   // Weighs a sample by the time that it stands for, so that the average spans about a second.

@@ -6,9 +6,19 @@
 #include "base/callback.h"
 #include "io/runtime.h"
 #include "store/disk_scheduler.h"
+#include "store/log/log_entry.h"
 #include "store/log/log_file.h"
 
 namespace cleat {
+
+// All work on the payloads of one batch, so that only one thread has to load them into its cache.
+struct BatchEncoding : FreeListAllocated {
+  // As BatchEncoder::FillBlocks. After the last block, it computes the entries' image checksums.
+  void FillBlocks(const Buffer& blocks);
+
+  BatchEncoder encoder;
+  absl::InlinedVector<std::shared_ptr<LogEntry>, 4> unhashed_entries;
+};
 
 // Encodes and writes the batches of a log, and measures their latency. Each write is durable on
 // completion. Not thread-safe.
@@ -20,10 +30,11 @@ class BatchWriter {
   BatchWriter(const BatchWriter&) = delete;
 
   // Starts one write, unless the batch is too large for that, as only copy-forward's can be.
-  // `encoder` outlives the Task, here and below.
-  Task<Status> WriteAtOnce(BatchEncoder& encoder);
+  // `encoding` is consumed, and outlives the Task, here and below.
+  Task<Status> WriteAtOnce(BatchEncoding& encoding);
   // Each write waits for the DiskScheduler. `on_start`, if any, runs once the first has its turn.
-  Task<Status> WriteInBackground(BatchEncoder& encoder, WorkClass work_class, Callback<> on_start);
+  Task<Status> WriteInBackground(BatchEncoding& encoding, WorkClass work_class,
+                                 Callback<> on_start);
   Task<Status> WriteSuperblock(Superblock superblock);
 
   uint64_t GetWrittenBytes() const { return written_bytes_; }
@@ -35,8 +46,9 @@ class BatchWriter {
  private:
   using TimeList = std::list<Instant, FreeListAllocator<Instant>>;  // Oldest first.
 
-  Task<Status> EncodeAndWrite(BatchEncoder encoder, Buffer blocks, TimeList::iterator queue_time);
-  Task<Status> WriteBlocks(uint64_t position, Buffer blocks, Durability durability);
+  Task<Status> EncodeAndWrite(BatchEncoding encoding, Buffer blocks, TimeList::iterator queue_time);
+  Task<Status> WriteBlocks(uint64_t position, Buffer blocks, Durability durability,
+                           BufferProcessor fill = nullptr);
   // A copy-on-write file system may lack space for an overwrite.
   bool ShouldRepeat(const Status& status) const;
   Duration GetOldestWriteAge(Instant now) const;

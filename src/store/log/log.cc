@@ -219,8 +219,14 @@ Task<> Log::WriteBatch(BatchItems items, bool is_requested, const Lane* lane) {
   const uint64_t batch_bytes = GetBatchBytes(data_bytes - sizeof(header));
   LogBatch& batch = ring_.BeginBatch(batch_bytes);
   CLEAT_CHECK(GetUsedBytes() <= limits_.capacity_bytes);
-  BatchEncoder encoder(GetGeneration(), batch.position, std::move(parts), file_.GetSectorCrcs());
-  const Status status = co_await StartWrites(encoder, lane);
+  BatchEncoding encoding{
+      .encoder = {GetGeneration(), batch.position, std::move(parts), file_.GetSectorCrcs()}};
+  for (const BatchItem& item : items) {
+    if (std::exchange(item.entry->needs_image_checksums_, false)) {
+      encoding.unhashed_entries.push_back(item.entry);
+    }
+  }
+  const Status status = co_await StartWrites(encoding, lane);
   if (!status.ok()) Fail(status);
   if (!failure_.ok()) co_return;
 
@@ -234,7 +240,7 @@ Task<> Log::WriteBatch(BatchItems items, bool is_requested, const Lane* lane) {
   reclaimer_.ScheduleReclaim();
 }
 
-Task<Status> Log::StartWrites(BatchEncoder& encoder, const Lane* lane) {
+Task<Status> Log::StartWrites(BatchEncoding& encoding, const Lane* lane) {
   if (lane == &backlog_lane_) {
     is_backlog_batch_waiting_ = true;
     const auto start_next_batch = [this, start_time = runtime_.clock.Now()] {
@@ -243,14 +249,14 @@ Task<Status> Log::StartWrites(BatchEncoder& encoder, const Lane* lane) {
       SubmitLane(backlog_lane_);
       reclaimer_.ScheduleReclaim();
     };
-    return writer_.WriteInBackground(encoder, WorkClass::kReplication, start_next_batch);
+    return writer_.WriteInBackground(encoding, WorkClass::kReplication, start_next_batch);
   }
   if (lane == &foreground_lane_ && disk_.AreCheckpointsOverdue() &&
       lane->write_bytes > kMaxUnqueuedForegroundBytes) {
     excess_foreground_time_ = runtime_.clock.Now();
-    return writer_.WriteInBackground(encoder, WorkClass::kForeground, nullptr);
+    return writer_.WriteInBackground(encoding, WorkClass::kForeground, nullptr);
   }
-  return writer_.WriteAtOnce(encoder);
+  return writer_.WriteAtOnce(encoding);
 }
 
 bool Log::IsWaitingForSpace() const {

@@ -117,7 +117,7 @@ class Log {
   Task<> WriteAppends(Lane& lane, size_t append_count, uint64_t batch_bytes);
   // Takes the next position before it first suspends. Moves the entries there on success.
   Task<> WriteBatch(BatchItems items, bool is_requested, const Lane* lane);
-  Task<Status> StartWrites(BatchEncoder& encoder, const Lane* lane);
+  Task<Status> StartWrites(BatchEncoding& encoding, const Lane* lane);
   void EndForegroundWrite(std::span<const LogAppend> appends, Instant start_time);
   void Attach(const std::shared_ptr<LogEntry>& entry, LogBatch& batch, uint32_t payload_offset);
   void Detach(LogEntry& entry);

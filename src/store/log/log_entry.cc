@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "store/image/block_table.h"
 
 namespace cleat {
 
@@ -13,6 +14,15 @@ LogEntry::LogEntry(std::string_view descriptor, Buffer payload, BlockCrcs block_
       descriptor_(descriptor.begin(), descriptor.end()) {
   if (block_crcs_.empty()) ComputeBlockCrcs(payload_.view(), block_crcs_);
   CLEAT_CHECK(block_crcs_.size() * kBlockBytes == AlignUp(payload_bytes_, kBlockBytes));
+}
+
+void LogEntry::ComputeImageChecksums() {
+  image_checksums_ = block_crcs_;
+  for (uint64_t offset = 0; uint32_t& checksum : image_checksums_) {
+    const std::string_view block = payload_.view().substr(offset, kBlockBytes);
+    checksum = BlockChecksum::Compute(block, checksum, chunk_offset_ + offset).value;
+    offset += kBlockBytes;
+  }
 }
 
 bool LogEntry::IsCacheIntact(ByteRange range) const {

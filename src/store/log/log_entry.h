@@ -33,9 +33,14 @@ class LogEntry {
   // Both are empty if the payload is not cached. The bytes have not been verified.
   const Buffer& GetCachedPayload() const { return payload_; }
   const BlockCrcs& GetBlockCrcs() const { return block_crcs_; }
-  // The BlockChecksum values of a cached payload, if they were set.
+  // The BlockChecksum values of a cached payload, if they were requested. Requires a durable
+  // entry, because another thread may compute them until then.
   const BlockCrcs& GetImageChecksums() const { return image_checksums_; }
-  void SetImageChecksums(BlockCrcs checksums) { image_checksums_ = std::move(checksums); }
+  // Before it is appended. The payload is whole blocks from `chunk_offset`.
+  void RequestImageChecksums(uint64_t chunk_offset) {
+    chunk_offset_ = chunk_offset;
+    needs_image_checksums_ = true;
+  }
   // Verifies the blocks of the cached payload that overlap `range`.
   bool IsCacheIntact(ByteRange range) const;
   bool IsIn(const LogBatch& batch) const { return batch_ == &batch; }
@@ -47,10 +52,14 @@ class LogEntry {
 
  private:
   friend class Log;
+  friend struct BatchEncoding;
+
+  void ComputeImageChecksums();
 
   Buffer payload_;
   BlockCrcs block_crcs_;
   BlockCrcs image_checksums_;
+  uint64_t chunk_offset_ = 0;
   uint32_t payload_bytes_;
   uint32_t payload_offset_ = 0;  // In the data of `batch_`.
   LogBatch* batch_ = nullptr;    // Set while the entry is durable and not released.
@@ -61,6 +70,7 @@ class LogEntry {
   bool is_superseded_ = false;  // Its successor has a position, so it must not move past that.
   bool is_released_ = false;
   bool is_damaged_ = false;
+  bool needs_image_checksums_ = false;  // Until its first batch.
   absl::InlinedVector<char, kMaxInlineDescriptorBytes> descriptor_;
 };
 

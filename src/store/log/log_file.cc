@@ -115,12 +115,15 @@ ByteRange LogFile::MapUntilWrap(uint64_t position, uint64_t length) const {
   return {kSuperblockBytes + offset, std::min(length, GetCapacity() - offset)};
 }
 
-Task<Status> LogFile::Write(uint64_t position, Buffer blocks, Durability durability) {
+Task<Status> LogFile::Write(uint64_t position, Buffer blocks, Durability durability,
+                            BufferProcessor fill) {
   CLEAT_CHECK(IsDurable(durability));
   const ByteRange first = MapUntilWrap(position, blocks.size());
   if (first.length == blocks.size()) {
-    return file_->Write(first.offset, {std::move(blocks)}, durability);
+    if (!fill) return file_->Write(first.offset, {std::move(blocks)}, durability);
+    return file_->FillAndWrite(first.offset, std::move(blocks), durability, std::move(fill));
   }
+  if (fill) fill(blocks);
   TaskWindow writes;
   writes.Add(Write(position, blocks.Slice(0, first.length), durability));
   writes.Add(Write(position + first.length,

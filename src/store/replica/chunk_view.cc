@@ -133,6 +133,7 @@ Task<Result<VerifiedBytes>> ChunkView::ScheduleImageRead(ByteRange range) const 
   if (flow_.work_class == WorkClass::kBacklog) task = scheduler.TrackRead(std::move(task));
   if (needs_permit) task = scheduler.Track(std::move(permit), std::move(task));
   CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes read, co_await task);
+  if (range != blocks) read.crc.reset();
   read.bytes = read.bytes.Slice(range.offset - blocks.offset, range.length);
   std::erase_if(read.corrupt_ranges,
                 [range](ByteRange corrupt) { return !corrupt.Overlaps(range); });

@@ -62,6 +62,41 @@ class DiskTest : public testing::TestWithParam<std::tuple<const char*, bool, boo
   std::shared_ptr<File> file_;
 };
 
+TEST_P(DiskTest, BuffersAreProcessedOnceAndLeaveOnlyAnOverloadedLoop) {
+  constexpr uint64_t kWriteBytes = 96 * kKiB;  // The emulated disk copies it in three parts.
+  const std::unique_ptr<EventLoop> helper = *EventLoop::Start("helper", 0us);
+  for (const bool is_overloaded : {true, false}) {
+    std::thread::id home_id;
+    thread_->RunAndWait([&] {
+      auto& loop = dynamic_cast<EventLoop&>(thread_->GetRuntime().executor);
+      loop.SetHelperSelector([&](uint64_t) { return helper.get(); });
+      loop.SetOverloaded(is_overloaded);
+      home_id = std::this_thread::get_id();
+    });
+    const Buffer data = MakeRandomBuffer(kWriteBytes, is_overloaded ? 1 : 2);
+    std::vector<bool> offloaded_calls;
+    const auto fill = [&](const Buffer& output) {
+      offloaded_calls.push_back(std::this_thread::get_id() != home_id);
+      std::ranges::copy(data.view(), output.data());
+    };
+    const Buffer output = Buffer::AllocateAligned(kWriteBytes);
+    ASSERT_THAT(Run([&] { return file_->FillAndWrite(0, output, Durability::kDurable, fill); }),
+                IsOk());
+    for (const uint64_t bytes_past_end : {uint64_t{0}, kBlockBytes}) {
+      std::string inspected;
+      const auto inspect = [&](const Buffer& input) {
+        offloaded_calls.push_back(std::this_thread::get_id() != home_id);
+        inspected = input.view();
+      };
+      ASSERT_TRUE(Run([&] {
+                    return file_->ReadAndInspect({0, kWriteBytes + bytes_past_end}, inspect);
+                  }).ok());
+      EXPECT_TRUE(inspected == std::string(data.view()) + std::string(bytes_past_end, '\0'));
+    }
+    EXPECT_EQ(offloaded_calls, std::vector<bool>(3, is_overloaded));
+  }
+}
+
 TEST_P(DiskTest, ReadsReturnWrittenBytesAndZerosElsewhere) {
   const Buffer data = MakeRandomBuffer(2 * kBlockBytes, 1);
   const std::string zeros(kBlockBytes, '\0');

@@ -35,6 +35,17 @@ TEST(OffloadPolicyTest, ModerateLoadWithShortBurstsIsNotSaturation) {
   EXPECT_TRUE(detector.IsSaturated());
 }
 
+TEST(OffloadPolicyTest, OnlyALoopThatStaysBusyWithoutItsConnectionsIsOverloaded) {
+  SaturationDetector detector;
+  AddSamples(detector, {.home_utilization = 0.55});
+  EXPECT_FALSE(detector.IsOverloaded());
+  AddSamples(detector, {.home_utilization = 1});
+  AddSamples(detector, {.home_utilization = 0.55, .offloaded_utilization = 0.6});
+  EXPECT_TRUE(detector.IsOverloaded());
+  AddSamples(detector, {.home_utilization = 0.3, .offloaded_utilization = 0.6});
+  EXPECT_FALSE(detector.IsOverloaded());
+}
+
 TEST(OffloadPolicyTest, SaturationLastsUntilTheHomeLoopCouldServeTheSmallFrames) {
   SaturationDetector detector;
   AddSamples(detector, {.home_utilization = 1});

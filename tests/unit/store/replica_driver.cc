@@ -180,15 +180,19 @@ Task<> ReplicaDriver::Read(ByteRange range) {
   const Seq last_seq = std::min(stable_seq_, GetState().contiguous_seq);
   const std::set<Seq> published_seqs = published_seqs_;
   const Result<LeadingRun> run = replica_->GetReader().FindLeadingRun(range);
-  const Result<Buffer> bytes = co_await replica_->GetReader().Read(range);
-  if (!CheckStatus(bytes.status()) || !CheckStatus(run.status())) co_return;
+  const Result<ReadBytes> read = co_await replica_->GetReader().Read(range, WorkClass::kForeground);
+  if (!CheckStatus(read.status()) || !CheckStatus(run.status())) co_return;
+  const std::string_view bytes = read->bytes.view();
+  if (read->crc) {
+    EXPECT_EQ(*read->crc, ComputeCrc32c(bytes));
+  }
   if (run->is_hole) {
-    EXPECT_GE(bytes->view().find_first_not_of('\0'), run->length);
+    EXPECT_GE(bytes.find_first_not_of('\0'), run->length);
   }
   for (Seq seq = first_seq; seq <= last_seq; ++seq) {
     const bool changes_range = seq == first_seq || (!published_seqs.contains(seq) &&
                                                     log_[seq - 1].header.range.Overlaps(range));
-    if (changes_range && bytes->view() == GetContents(range, seq, published_seqs)) co_return;
+    if (changes_range && bytes == GetContents(range, seq, published_seqs)) co_return;
   }
   ADD_FAILURE() << "wrong bytes at offset " << range.offset << ", length " << range.length;
 }
