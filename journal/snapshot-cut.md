@@ -38,6 +38,8 @@ The estimate for 40 TiB was 1.1 s, from the time to fence every chunk. Markers n
 | After a metadata restore, IDs continue from the clock | Snapshots taken after the backup would keep their space, and have no name | The leader collects the chunks' tables and lists them as `recovered-ID`. IDs continue from its term |
 | A forced recovery marks snapshots as invalid | An open reader would read the damaged snapshot until the survivor learned of that | It deletes them first. A reader asks the leader when a chunk's writer epoch is above the last one that the leader gave |
 | A forced merge trusts only the checkpoints | The simulator showed it deleting recent snapshots | A cut that both logs have without a gap is trusted too |
+| The chunks' tables are collected when snapshots are listed | `volume delete` removed snapshots from after the backup without `--force` (K531) | A restore starts the collection for volumes with an ID, and a deletion waits for it |
+| The store decides whether a snapshot exists | After a forced recovery, a deleted ID shared a layer with a later one, and gave wrong changes as a base | The primary checks its table |
 | A timeout deletes the pending snapshot | The requester's next retry created it again, and it completed after the command had failed | The leader refuses that identity for 10 s |
 
 Adding the field to `RecordHeader` broke the one encoder that was overlooked, that of a record with a lost payload.

@@ -256,7 +256,9 @@ void ServeVolumeMethods(Router& router) {
                         leader.GetSummaryPublisher(), request);
   });
   router.ServeChange(kLimitVolume, LimitVolume);
-  router.ServeChange(kDeleteVolume, DeleteVolume);
+  router.ServeTask(kDeleteVolume, [](Leader& leader, const auto& request, const auto&) {
+    return leader.GetSnapshotService().DeleteVolume(request);
+  });
   router.ServeQuery(kListVolumes, [](LeaderContext& context, Empty, const auto&) {
     return ListVolumes(context.state);
   });

@@ -38,7 +38,9 @@ struct ReplicaState : DamageState {
   std::optional<CopyProgress> copy;
   uint64_t allocated_bytes = 0;  // Of all layers.
   SnapshotId frozen_id = 0;      // Each snapshot through this ID is in a layer, or deleted.
-  Seq copied_seq = 0;            // A copy needs only the blocks that changed after this seq.
+  Seq last_cut_seq =
+      0;               // The last record in any layer's snapshots. A copy may put it above the log.
+  Seq copied_seq = 0;  // A copy needs only the blocks that changed after this seq.
 
   bool IsPartial() const { return floor.seq != 0; }
 };

@@ -284,6 +284,11 @@ Task<Status> AbandonFloor(Replica& replica) {
   co_return co_await RelabelImage(replica, std::move(checkpoint));
 }
 
+// F3. Changes are found by their seq (C3, Y7), so no new record may reuse one through the result.
+Seq GetLastCopiedSeq(const ReplicaState& state) {
+  return std::max({state.image_valid_at, state.copied_seq, state.last_cut_seq});
+}
+
 // F3. Applies all of `log` to the image and moves the checkpoint above the copied blocks, so that
 // the new members copy this image and never replay a log that does not explain it.
 Task<Result<MergedLog>> AdoptImage(Replica& replica, MergedLog log, LogSync& sync) {
@@ -299,8 +304,8 @@ Task<Result<MergedLog>> AdoptImage(Replica& replica, MergedLog log, LogSync& syn
     co_return Status(StatusCode::kUnavailable, "checkpoint {} has not reached seq {}",
                      checkpoint.seq, log.last_seq);
   }
-  if (checkpoint.seq < replica.GetState().image_valid_at) {
-    checkpoint.seq = replica.GetState().image_valid_at;
+  if (checkpoint.seq < GetLastCopiedSeq(replica.GetState())) {
+    checkpoint.seq = GetLastCopiedSeq(replica.GetState());
     CLEAT_CO_RETURN_IF_ERROR(co_await RelabelImage(replica, checkpoint));
   }
   co_return MergedLog{.epoch = log.epoch,
@@ -421,7 +426,7 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
     const ReplicaState& state = replica.GetState();
     if (state.IsPartial()) CLEAT_CO_RETURN_IF_ERROR(co_await AbandonFloor(replica));
     // The image holds copied blocks whose records no member may have any more.
-    if (state.image_valid_at > state.checkpoint_seq) {
+    if (GetLastCopiedSeq(state) > state.checkpoint_seq) {
       co_return co_await AdoptImage(replica, std::move(log), sync);
     }
   }

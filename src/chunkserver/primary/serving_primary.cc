@@ -66,14 +66,25 @@ void ServingPrimary::FindLeadingRun(ByteRange range, ClientReply reply) {
 
 void ServingPrimary::ReadSnapshot(const ReadRequest& request, ClientReply reply) {
   if (!CheckRead(request.range, request.range.length, reply)) return;
+  if (!CheckSnapshotExists(request.snapshot_id, reply)) return;
   UpdateCheckpointLimits();  // X6
   reads_.Read(request.range, std::move(reply), request.snapshot_id);
 }
 
 void ServingPrimary::ListChanges(const ListChangesRequest& request, ClientReply reply) {
   if (!CheckRead(request.range, 0, reply)) return;
+  if (!CheckSnapshotExists(request.snapshot_id, reply)) return;
+  if (request.base_id != 0 && !CheckSnapshotExists(request.base_id, reply)) return;
   UpdateCheckpointLimits();
   reads_.ListChanges(request, std::move(reply));
+}
+
+// The store answers for a deleted ID that shares its layer with a live one.
+bool ServingPrimary::CheckSnapshotExists(SnapshotId id, ClientReply& reply) const {
+  const SnapshotTable& snapshots = sequencer_.GetCommittedSnapshots();
+  if (id > snapshots.GetLatestId() || snapshots.HasLiveSnapshot(id, id)) return true;
+  reply.SendStatus({StatusCode::kOutOfRange, "snapshot {} was deleted", id});
+  return false;
 }
 
 bool ServingPrimary::CheckVolumeLimits(uint64_t payload_bytes, ClientReply& reply) {

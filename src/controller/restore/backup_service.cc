@@ -83,6 +83,7 @@ std::string ConvertValue(std::string_view key, std::string value, uint64_t resto
   AddCheckedWriterEpochs(volume, restore_version);
   volume.mutable_checked_epochs()->clear_size_bytes();
   SetRecoveredChunkCount(volume, GetChunkCount(volume.size_bytes()));
+  if (volume.snapshot_id() != 0) volume.set_needs_snapshot_markers(true);  // X9
   return volume.SerializeAsString();
 }
 

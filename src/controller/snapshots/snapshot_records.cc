@@ -94,6 +94,8 @@ void ApplyReportedSnapshots(proto::VolumeRecord& volume, const SnapshotTable& re
   }
   const SnapshotId max_id = GetMaxIntactSnapshotId(volume);
   for (const SnapshotIdRange& ids : reported.ListLiveIds()) {
+    // The first marker deletes the IDs below it, so no chunk has kept a marker.
+    if (ids.first < kMinSnapshotId) continue;
     for (SnapshotId id = std::max(ids.first, volume.snapshot_id() + 1);
          id <= std::min(ids.last, max_id) && volume.snapshots_size() < kMaxSnapshotsPerVolume;
          ++id) {

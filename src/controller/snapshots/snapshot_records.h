@@ -7,6 +7,8 @@
 
 namespace cleat {
 
+inline constexpr SnapshotId kMinSnapshotId = 2;
+
 inline bool IsPending(const proto::Snapshot& snapshot) { return snapshot.size_bytes() == 0; }
 // Returns zero if no snapshot is pending.
 SnapshotId GetPendingSnapshotId(const proto::VolumeRecord& volume);

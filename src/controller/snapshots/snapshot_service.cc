@@ -80,22 +80,42 @@ Task<Result<proto::Snapshot>> SnapshotService::CreateSnapshot(proto::CreateSnaps
 
 Task<Result<proto::SnapshotList>> SnapshotService::ListSnapshots(
     proto::ListSnapshotsRequest request, PeerIdentity peer) {
-  for (const Instant deadline = context_.Now() + kSnapshotStartTimeout;;) {
-    CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* volume,
-                              FindPermittedVolume(context_.state, request.volume_name(), peer));
-    const VolumeId id = volume->GetId();
-    const bool is_restored = id.value < context_.state.cluster.record.restore_version();
-    if (is_restored && !GetMarker(id).HasSurveyedChunks() && context_.Now() < deadline) {
-      co_await Sleep(context_.runtime.clock, kSnapshotPollInterval);
-      continue;
-    }
-    proto::SnapshotList list;
-    list.set_volume_id(id.value);
-    for (const proto::Snapshot& snapshot : volume->record.snapshots()) {
-      if (!IsPending(snapshot)) *list.add_snapshots() = snapshot;
-    }
-    co_return list;
+  CLEAT_CO_RETURN_IF_ERROR(FindPermittedVolume(context_.state, request.volume_name(), peer));
+  std::ignore = co_await WaitForRestoredSnapshots(request.volume_name());
+  CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* volume,
+                            FindPermittedVolume(context_.state, request.volume_name(), peer));
+  proto::SnapshotList list;
+  list.set_volume_id(volume->GetId().value);
+  for (const proto::Snapshot& snapshot : volume->record.snapshots()) {
+    if (!IsPending(snapshot)) *list.add_snapshots() = snapshot;
   }
+  co_return list;
+}
+
+Task<Result<Empty>> SnapshotService::DeleteVolume(proto::DeleteVolumeRequest request) {
+  const VolumeState* volume = context_.state.FindVolumeByName(request.name());
+  if (!request.force() && !context_.is_frozen && volume != nullptr &&
+      !context_.state.IsRevived(*volume)) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await WaitForRestoredSnapshots(request.name()));
+  }
+  co_return co_await cleat::DeleteVolume(context_, std::move(request));
+}
+
+Task<Status> SnapshotService::WaitForRestoredSnapshots(std::string volume_name) {
+  for (const Instant deadline = context_.Now() + kSnapshotStartTimeout;
+       context_.Now() < deadline;) {
+    const VolumeState* volume = context_.state.FindVolumeByName(volume_name);
+    if (volume == nullptr ||
+        volume->GetId().value >= context_.state.cluster.record.restore_version() ||
+        GetMarker(volume->GetId()).HasSurveyedChunks()) {
+      co_return Status();
+    }
+    co_await Sleep(context_.runtime.clock, kSnapshotPollInterval);
+  }
+  co_return Status(StatusCode::kUnavailable,
+                   "restored volume {} may have snapshots, and not all its chunks have answered; "
+                   "see `cleat status`, or pass --force",
+                   volume_name);
 }
 
 Task<Result<Empty>> SnapshotService::DeleteSnapshot(proto::DeleteSnapshotRequest request,
@@ -175,7 +195,7 @@ Task<Result<SnapshotId>> SnapshotService::StoreSnapshot(
   CLEAT_CO_RETURN_IF_ERROR(CheckCanAddSnapshot(*volume));
   proto::VolumeRecord record = volume->record;
   // Each ID takes a transaction, so the term also exceeds the IDs that restored metadata lacks.
-  const SnapshotId id = std::max(record.snapshot_id() + 1, context_.term);
+  const SnapshotId id = std::max({record.snapshot_id() + 1, context_.term, kMinSnapshotId});
   record.set_snapshot_id(id);
   record.set_needs_snapshot_markers(true);
   proto::Snapshot& snapshot = *record.add_snapshots();

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "controller/snapshots/snapshot_marker.h"
+#include "rpc/admin.pb.h"
 
 namespace cleat {
 
@@ -20,8 +21,12 @@ class SnapshotService {
   Task<Result<proto::SnapshotList>> ListSnapshots(proto::ListSnapshotsRequest request,
                                                   PeerIdentity peer);
   Task<Result<Empty>> DeleteSnapshot(proto::DeleteSnapshotRequest request, PeerIdentity peer);
+  // Without `force`, first finds the snapshots that restored metadata lacks.
+  Task<Result<Empty>> DeleteVolume(proto::DeleteVolumeRequest request);
 
  private:
+  // Fails with kUnavailable if the volume is restored, and its chunks do not answer in time.
+  Task<Status> WaitForRestoredSnapshots(std::string volume_name);
   SnapshotMarker& GetMarker(VolumeId id);
   // X10. Raises the metadata's format version, once every node is upgraded.
   Task<Status> EnableSnapshots();

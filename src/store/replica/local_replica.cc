@@ -107,6 +107,10 @@ void LocalReplica::RefreshState() {
     state_.allocated_bytes += image->GetSummary().allocated_bytes;
   }
   state_.frozen_id = durable.layers.frozen_id;
+  state_.last_cut_seq = 0;
+  for (const Layer& layer : durable.layers.frozen) {
+    state_.last_cut_seq = std::max(state_.last_cut_seq, layer.cut.last_seq);
+  }
   state_.copied_seq = std::max(durable.checkpoint.seq, durable.layers.copied_seq);
   state_.copy.reset();
   if (durable.copy_target) state_.copy = {durable.copy_target->seq, durable.copy_offset};

@@ -128,6 +128,41 @@ TEST_F(SnapshotTest, RestoredMetadataGetsTheSnapshotsOfTheChunks) {
   CheckSnapshots();
 }
 
+TEST_F(SnapshotTest, SnapshotFromAfterTheBackupPreventsTheDeletionOfItsVolume) {
+  const auto backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
+  WriteAndCreateSnapshot();
+  ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().RestoreMetadata(*backup, 1))));
+  WaitUntilHealthy();
+  proto::DeleteVolumeRequest request;
+  request.set_name(volume->name);
+  const auto result = cluster->RunTask(GetAdministrator().Call(kDeleteVolume, request));
+  EXPECT_NE(result.status().message().find("has 1 snapshots"), std::string_view::npos);
+}
+
+TEST_F(SnapshotTest, DISABLED_RecoveredSnapshotKeepsItsSize) {
+  const auto backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
+  const SnapshotId id = WriteAndCreateSnapshot();
+  proto::ResizeVolumeRequest resize;
+  resize.set_name(volume->name);
+  resize.set_size_bytes(3 * kChunkBytes);
+  ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().Call(kResizeVolume, resize)).status()));
+  ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().RestoreMetadata(*backup, 1))));
+  simulation.RunFor(30s);
+  const auto handle = cluster->RunTask(snapshots_->OpenSnapshot(id));
+  ASSERT_TRUE(IsOk(handle.status()));
+  EXPECT_EQ((*handle)->GetSizeBytes(), 2 * kChunkBytes) << "the snapshot has a later size";
+}
+
+TEST_F(SnapshotTest, DeletedSnapshotIsNoBaseEvenIfItSharesALayer) {
+  const SnapshotId base_id = WriteAndCreateSnapshot();
+  const SnapshotId id = *cluster->RunTask(snapshots_->CreateSnapshot());
+  const auto handle = cluster->RunTask(snapshots_->OpenSnapshot(id));
+  ASSERT_TRUE(IsOk(cluster->RunTask(snapshots_->DeleteSnapshot(base_id))));
+  simulation.RunFor(1s);
+  EXPECT_EQ(cluster->RunTask((*handle)->ListChanges(base_id, 2 * kChunkBytes, 0)).status().code(),
+            StatusCode::kNotFound);
+}
+
 TEST_F(SnapshotTest, ForcedRecoveryDeletesTheSnapshotsThatTheSurvivorLacks) {
   volume->may_lose_writes = true;
   AuditForcedRecoveries(*cluster, *volume);
