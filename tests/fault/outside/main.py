@@ -27,7 +27,7 @@ from outside.scenario import SCENARIOS
 from outside.volatile_disk import VolatileDisk
 
 for family in ("process", "network", "random", "disk", "several_disk", "restore", "load", "power",
-               "operator", "front_end", "snapshot"):
+               "operator", "front_end", "snapshot", "slow_node"):
     importlib.import_module(f"outside.{family}_scenarios")
 
 # A scrub or a verification repairs such replicas, after which no other check would notice.
