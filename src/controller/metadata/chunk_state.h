@@ -91,6 +91,9 @@ struct ChunkState {
   Instant marked_unusable_at;  // Of the last of them.
   // The primary of the previous epoch, if it released that and the present one has not served.
   uint8_t failed_primary_index = kNoIndex;
+  // The last primary that released its epoch without a request, as after a stall.
+  uint8_t stalled_primary_index = kNoIndex;
+  Instant primary_stalled_at;
 
   Instant handover_deadline = Instant::min();  // See UpdateReportedHealth.
   ChunkHealth health = ChunkHealth::kUnavailable;

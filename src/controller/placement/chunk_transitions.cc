@@ -137,6 +137,10 @@ bool GrantNextEpoch(LeaderContext& context, ChunkState& chunk) {
     if (deposed->is_lease_expired) CLEAT_COVER("takeover_after_expiry");
     if (!deposed->is_lease_expired) CLEAT_COVER("takeover_after_withdrawal");
   }
+  if (record.successor_index == kNoIndex && chunk.phase == proto::PrimaryReport::RELEASED) {
+    chunk.stalled_primary_index = record.primary_index;
+    chunk.primary_stalled_at = context.Now();
+  }
   ++(record.successor_index == kNoIndex ? context.failover_count : context.handover_count);
   SetGrant(context, record, *index, *chunk.nodes[*index]);
   context.epoch_log.LogEpoch(chunk, record, context.Now());

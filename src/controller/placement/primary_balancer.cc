@@ -43,6 +43,14 @@ bool ReducesCountGap(const ChunkState& chunk, const NodeState& target, int64_t t
                               std::max<int64_t>(tolerance, chunk.record.epoch == 1 ? 2 : 1));
 }
 
+// A process that has released a chunk as too slow may not do so again for kUnusableMemberDuration.
+bool CanBalanceTo(const ChunkState& chunk, uint8_t index, Instant now) {
+  return CanSucceedPrimary(chunk, index) &&
+         (index != chunk.stalled_primary_index ||
+          chunk.nodes[index]->registered_at > chunk.primary_stalled_at ||
+          now >= chunk.primary_stalled_at + kUnusableMemberDuration);
+}
+
 }  // namespace
 
 bool PrimaryBalancer::BalanceCounts() {
@@ -127,7 +135,7 @@ void PrimaryBalancer::MoveIdlePrimary(ChunkState& chunk, MoveFilter is_useful) {
   std::optional<uint8_t> best_index;
   for (uint8_t index = 0; index < kReplicaCount; ++index) {
     const NodeState& target = *chunk.nodes[index];
-    if (!is_useful(chunk, target) || !CanSucceedPrimary(chunk, index) ||
+    if (!is_useful(chunk, target) || !CanBalanceTo(chunk, index, context_.Now()) ||
         !AcceptsIdlePrimary(target, volume) ||
         (std::max(GetLoad(*chunk.GetPrimary()), GetLoad(target)) >= kMinSignificantLoad / 2 &&
          IsBusy(chunk))) {
@@ -178,8 +186,9 @@ std::optional<PrimaryBalancer::LoadMove> PrimaryBalancer::FindLoadMove(
     int64_t gap = 0;
     for (uint8_t index = 0; index < kReplicaCount; ++index) {
       const NodeState& target = *chunk->nodes[index];
-      if (source_load - get_planned_load(target) > gap && CanSucceedPrimary(*chunk, index) &&
-          IsNodeStable(context_, target) && GetRecoveryFraction(target) == 1) {
+      if (source_load - get_planned_load(target) > gap &&
+          CanBalanceTo(*chunk, index, context_.Now()) && IsNodeStable(context_, target) &&
+          GetRecoveryFraction(target) == 1) {
         gap = source_load - get_planned_load(target);
         move.successor_index = index;
       }

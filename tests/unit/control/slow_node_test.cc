@@ -242,6 +242,25 @@ TEST_F(SlowNodeTest, PrimariesReturnGraduallyAndLaterAfterARelapse) {
   EXPECT_NEAR(measure_hold_time(), 60, 3);
 }
 
+// K481.
+TEST_F(SlowNodeTest, BalancerReturnsNoChunkToThePrimaryThatReleasedIt) {
+  StartWithVolume(3, 3, 3);
+  const std::string name = GetPrimary().name;
+  ASSERT_TRUE(simulation_.RunUntilDone(volume_->Write(0, Buffer::CopyFrom("old"))).ok());
+  simulation_.GetNetwork().SetFilter(
+      [&](const NetworkPort& from, const NetworkPort&, const Message& message) {
+        const bool is_lost = from.machine == name && MatchMessage(message, kConfirm);
+        return is_lost ? FilterAction::kDrop : FilterAction::kDeliver;
+      });
+  ASSERT_TRUE(simulation_.RunUntilDone(volume_->Read({0, 3})).ok());
+  simulation_.GetNetwork().SetFilter(nullptr);
+  ASSERT_EQ(GetClusterStatus().failover_count(), 1);
+  simulation_.RunFor(1min);
+  EXPECT_EQ(CountPrimaries(name), 0);
+  simulation_.RunFor(kUnusableMemberDuration);
+  EXPECT_EQ(CountPrimaries(name), 1);
+}
+
 TEST_F(SlowNodeTest, NodeThatStaysSlowLosesItsReplicas) {
   options_.rebuild_delay = 2min;
   StartWithVolume(6, 3, kChunkCount);
