@@ -54,6 +54,7 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [etcd-client](etcd-client.md) | How controllers talk to etcd |
 | [placement-and-repair](placement-and-repair.md) | How copysets form, and how repair and balancing work |
 | [slow-nodes](slow-nodes.md) | How a slow disk, link or CPU is found |
+| [disturbances](disturbances.md) | Commit latency beside faults, floods and rebuilds, and stalls at peak load |
 | [controller-scale](controller-scale.md) | Why each chunk has one key, and what a million chunks cost |
 | [client-storms](client-storms.md) | How one controller serves 24,000 clients |
 | [fleet-pings](fleet-pings.md) | How pings stay cheap on 600 machines |

@@ -81,3 +81,16 @@ The next thing to try is the thread's wait in the run queue, from `/proc/thread-
 
 With stubs that send such reports, the leader used 4.7% of a core at 600 nodes and 80,000 chunks, against 3.0% without reports. At 1,000 nodes and
 1,000,000 chunks it used 7.0% (`bench/control_plane.py`, one run each on a busy machine). The probes' cost on a chunkserver was not measured.
+
+## The wait for a core
+
+Each shard now reports its thread's run time and run-queue wait from `/proc/thread-self/schedstat`. Nodes are compared by the wait for each second of run time. By the wait alone,
+the only loaded node of a busy host would stand out from the idle ones.
+
+In [one run](disturbances.md), this rule marked the node that shares its core, and the p99 was usual 7.25 s after the fault. That misses 5 s, so K410 stays open. The node's last reported wait was 6% of the time, barely above the limit of 5%.
+A lower limit was not tried.
+
+## The balancer undid a release (K481)
+
+A primary with a slow disk released its chunk. Its node then had no primary and another had two, so the balancer moved the chunk back. A replica releases for slowness only once in 5 minutes, so a read then took 27.6 s.
+The balancer now passes over that process for the same 5 minutes. Wrong guess: that noise on a busy machine had delayed the detector.

@@ -52,3 +52,19 @@ primary and refused writes until the reports expired. A relay reaches a reported
 
 In simulated time (`unusable_primary_test.cc`) a request waits under 2.25 s for each server that it tries in vain.
 240 false reports in four minutes cause two handovers, and delay no write by 200 ms.
+
+## A writer's own congested link (K480)
+
+`test_writers_exceed_receive_memory[slow]` sometimes saw a new epoch. Six copies at once on two cores reproduced it in 3 of 18 runs, and temporary logs showed the path in the one that was examined:
+
+1. The primary's receive memory is full, so it evicts a slow sender, after telling it of the overload.
+2. The client's last such notification is over 1.5 s old, so it takes the closed connection for a failure.
+3. One failure discarded all progress of the attempt. The request was 6 s old, so the client reported the primary at once, 0.1 to 1.2 s after its last progress.
+
+| Option | Verdict |
+| --- | --- |
+| Trust a notification for longer | Covers only this path. TCP's backoff can starve a connection beyond any fixed time |
+| Always try a relay before a move | Adds 2 s whenever a primary receives no payload from anybody |
+| **After the primary has accepted overdue payloads or signaled overload: three failures, and then a relay before a move** | Chosen. A client that is cut off gets its relay as soon as it would have got a new primary |
+
+The same set-up then passed 18 of 18 runs. The leader now logs the cause of new epochs, since no log had shown this one.
