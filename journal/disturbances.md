@@ -1,6 +1,6 @@
 # Commits during disturbances
 
-Which of T11, T12, T19, T22 and T23 hold, and why the others do not. The build is a73e6369 with [the run-queue rule](slow-nodes.md#the-wait-for-a-core), on an idle VM of 32 cores, in the reference profile.
+Which of T11, T12, T19, T22 and T23 hold, and why the others do not. The build is a73e6369 with [a run-queue rule](slow-nodes.md#the-wait-for-a-core) that was removed afterwards and that matters for the row `cpu`, on an idle VM of 32 cores, in the reference profile.
 Each row is **one short run**, and none is omitted. Latencies are in ms.
 
 ## The database mix (T11)

@@ -84,11 +84,11 @@ With stubs that send such reports, the leader used 4.7% of a core at 600 nodes a
 
 ## The wait for a core
 
-Each shard now reports its thread's run time and run-queue wait from `/proc/thread-self/schedstat`. Nodes are compared by the wait for each second of run time. By the wait alone,
+**Built and then removed.** Each shard reported its thread's run time and run-queue wait from `/proc/thread-self/schedstat`. Nodes were compared by the wait for each second of run time. By the wait alone,
 the only loaded node of a busy host would stand out from the idle ones.
 
 In [one run](disturbances.md), this rule marked the node that shares its core, and the p99 was usual 7.25 s after the fault. That misses 5 s, so K410 stays open. The node's last reported wait was 6% of the time, barely above the limit of 5%.
-A lower limit was not tried.
+A lower limit was not tried. No alternating runs showed a gain, and one more rule can cause needless handovers. The commits are "Find a node that shares its core by its wait in the run queue" and "Remove the run-queue rule".
 
 ## The balancer undid a release (K481)
 

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <fstream>
-#include <sstream>
 #include <string>
 
 #include "base/tuning.h"
@@ -53,14 +52,6 @@ uint32_t CountUsableCores() {
 bool HasCoresForSpinning(const std::filesystem::path& root) {
   const double count = CountAffinityCores();
   return count >= kCoresPerSpinningThread && ReadCpuQuota(root).value_or(count) >= count;
-}
-
-ThreadTimes ReadThreadTimes() {
-  const Result<std::string> text = ReadWholeFile("/proc/thread-self/schedstat", kKiB);
-  int64_t run_time_ns = 0;
-  int64_t wait_ns = 0;
-  if (text.ok()) std::istringstream(*text) >> run_time_ns >> wait_ns;
-  return {Duration(run_time_ns), Duration(wait_ns)};
 }
 
 }  // namespace cleat

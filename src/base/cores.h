@@ -6,8 +6,6 @@
 #include <filesystem>
 #include <optional>
 
-#include "base/units.h"
-
 namespace cleat {
 
 // Returns the lowest `cpu.max` of the process's version 2 control group and its ancestors, in
@@ -21,14 +19,5 @@ uint32_t CountUsableCores();
 // Whether any thread may spin: the affinity mask has kCoresPerSpinningThread cores, and no quota is
 // below it.
 bool HasCoresForSpinning(const std::filesystem::path& root = "/");
-
-// Totals since the start of a thread.
-struct ThreadTimes {
-  Duration run_time{};
-  Duration run_queue_wait{};
-};
-
-// For the calling thread. Returns zeros if the kernel's statistics cannot be read.
-ThreadTimes ReadThreadTimes();
 
 }  // namespace cleat

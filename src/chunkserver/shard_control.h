@@ -10,7 +10,6 @@
 #include <string>
 #include <vector>
 
-#include "base/cores.h"
 #include "base/ids.h"
 #include "base/tuning.h"
 #include "chunkserver/shard_metrics.h"
@@ -184,7 +183,6 @@ struct ShardOptions {
   uint64_t scrub_bytes_per_second = 32 * kMiB;
   // The wall clock, which schedules the scrubs. The simulator has none.
   std::chrono::system_clock::time_point (*get_wall_time)() = nullptr;
-  ThreadTimes (*read_thread_times)() = [] { return ThreadTimes(); };
   // Only for the simulator, which offers floors sooner.
   Duration floor_delay = kFloorDelay;
   int max_rounds_without_floor = kMaxRoundsWithoutFloor;

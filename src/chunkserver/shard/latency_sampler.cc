@@ -66,12 +66,6 @@ proto::LatencyReport LatencySampler::TakeReport() {
                                                kUsualRequestBytes * request_count);
   report_.set_bulk_bytes(
       std::max<int64_t>(bulk_bytes - std::exchange(reported_bulk_bytes_, bulk_bytes), 0));
-  const ThreadTimes times = context_.options.read_thread_times();
-  const ThreadTimes previous_times = std::exchange(reported_times_, times);
-  if (previous_times.run_time > 0ns && times.run_time > 0ns) {
-    report_.set_run_time_us((times.run_time - previous_times.run_time) / 1us);
-    report_.set_run_queue_wait_us((times.run_queue_wait - previous_times.run_queue_wait) / 1us);
-  }
   return std::exchange(report_, {});
 }
 

@@ -39,7 +39,6 @@ class LatencySampler {
   // The cumulative values at the previous report.
   uint64_t reported_work_cost_ = 0;
   int64_t reported_bulk_bytes_ = 0;
-  ThreadTimes reported_times_;
   TaskGroup probes_;
   Task<> sampler_;
 };

@@ -43,7 +43,6 @@ Status RunChunkserver(const GlobalOptions& global) {
       std::clamp<size_t>(GetMaxDescriptorCount() / 8 / config.disks.size(), 1, kMaxOpenImageFiles);
   std::random_device device;
   config.options.shard.get_wall_time = [] { return std::chrono::system_clock::now(); };
-  config.options.shard.read_thread_times = ReadThreadTimes;
   config.options.exit_token = std::uniform_int_distribution<uint64_t>(1)(device);
   CLEAT_ASSIGN_OR_RETURN(const auto exit_watcher,
                          ExitWatcher::Start([&config] { SendExitReport(config); }));

@@ -20,8 +20,6 @@ struct LatencySamples {
     scheduling.AddCounts(report.scheduling_counts());
     work_cost += report.work_cost();
     bulk_bytes += report.bulk_bytes();
-    run_time_us += report.run_time_us();
-    run_queue_wait_us += report.run_queue_wait_us();
   }
 
   absl::btree_map<NodeId, LatencyHistogram> round_trips;
@@ -29,8 +27,6 @@ struct LatencySamples {
   LatencyHistogram scheduling;
   uint64_t work_cost = 0;
   uint64_t bulk_bytes = 0;
-  uint64_t run_time_us = 0;
-  uint64_t run_queue_wait_us = 0;
 };
 
 enum class SlownessCause : uint8_t { kDisk, kNetwork, kCpu };
@@ -42,7 +38,6 @@ struct LatencyExcess {
   // What it adds to the mean latency, at least.
   float GetCostUs() const { return share * static_cast<float>(GetThreshold() / 1us); }
 
-  // Zero if `share` is that of the time for which the node's thread waits for a core.
   size_t bucket_index = 0;
   float share = 0;  // Of the samples, in that bucket and above.
 };

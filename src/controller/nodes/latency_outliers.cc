@@ -3,8 +3,6 @@
 #include <cmath>
 #include <span>
 
-#include "base/product_limits.h"
-
 namespace cleat {
 namespace {
 
@@ -18,9 +16,6 @@ constexpr float kMinExcessSampleCount = 3;
 // A lower load in one period explains no latency.
 constexpr uint64_t kMinExplanatoryLoad = 64 * kMiB;
 constexpr float kBaselineDecay = 1.0F / 16;
-// A thread's wait for a core counts from this share of the period, and this multiple of the usual.
-constexpr float kMinRunQueueShare = 0.05F;
-constexpr float kRunQueueWaitFactor = 16;
 
 // With `omits_worst_link`, one bad link is the fault of neither of its ends.
 LatencyHistogram PoolPaths(const NodeLatencies& node, const std::vector<bool>& is_peer_excluded,
@@ -125,30 +120,6 @@ std::optional<LatencyExcess> LatencyOutlierFinder::FindExcess(const LatencyHisto
     }
   }
   return largest;
-}
-
-std::vector<std::optional<LatencyExcess>> FindRunQueueOutliers(
-    const std::vector<const LatencySamples*>& samples, Duration period) {
-  const auto get_wait_ratio = [](const LatencySamples& node) {
-    return static_cast<float>(node.run_queue_wait_us) / static_cast<float>(node.run_time_us + 1);
-  };
-  std::vector<std::optional<LatencyExcess>> excesses(samples.size());
-  std::vector<float> ratios;
-  for (const LatencySamples* node : samples) {
-    if (node->run_time_us > 0) ratios.push_back(get_wait_ratio(*node));
-  }
-  if (ratios.size() < kReplicaCount) return excesses;
-  const auto usual_ratio = ratios.begin() + (std::ssize(ratios) - 1) * 2 / 3;
-  std::ranges::nth_element(ratios, usual_ratio);
-  for (size_t index = 0; index < samples.size(); ++index) {
-    const LatencySamples& node = *samples[index];
-    const float share =
-        static_cast<float>(node.run_queue_wait_us) / static_cast<float>(period / 1us);
-    if (share >= kMinRunQueueShare && get_wait_ratio(node) > kRunQueueWaitFactor * *usual_ratio) {
-      excesses[index] = {.share = std::min(share, 1.0F)};
-    }
-  }
-  return excesses;
 }
 
 }  // namespace cleat

@@ -35,10 +35,4 @@ class LatencyOutlierFinder {
   LatencyHistogram earlier_baselines_;  // Decays with each period that has a baseline.
 };
 
-// Finds the nodes whose thread waits for a core far longer than the others', for the time that it
-// runs. Probes miss that, because the scheduler preempts a thread mainly during its longer work.
-// `samples` covers `period`. The result has an entry for each of them.
-std::vector<std::optional<LatencyExcess>> FindRunQueueOutliers(
-    const std::vector<const LatencySamples*>& samples, Duration period);
-
 }  // namespace cleat

@@ -68,9 +68,7 @@ void SlowNodeDetector::EvaluatePeriod(Instant now) {
   const auto other_count =
       static_cast<float>(std::max<int64_t>(std::ranges::count_if(nodes, shows_noise) - 1, 1));
   float rate_sum = 0;
-  std::vector<const LatencySamples*> samples(nodes.size());
   for (size_t index = 0; index < nodes.size(); ++index) {
-    samples[index] = &nodes[index]->latency_samples;
     if (shows_noise(nodes[index])) rate_sum += histories_[index].finding_rate;
     const LatencyHistogram& scheduling = nodes[index]->latency_samples.scheduling;
     LatencyHistogram& shares = histories_[index].scheduling_shares;
@@ -78,7 +76,6 @@ void SlowNodeDetector::EvaluatePeriod(Instant now) {
     shares.AddCounts(scheduling, 1 / std::max(scheduling.CountSamples(), 1.0F));
   }
   const float usual_late_share = ComputeUsualLateShare();
-  const auto run_queue_excesses = FindRunQueueOutliers(samples, kPeriod);
   for (size_t index = 0; index < nodes.size(); ++index) {
     NodeState& node = *nodes[index];
     std::optional<Finding> finding;
@@ -88,14 +85,10 @@ void SlowNodeDetector::EvaluatePeriod(Instant now) {
       finding = {SlownessCause::kNetwork, *excess};
     }
     AttributeToCpu(histories_[index], finding);
+    DiscountBulkWork(node, histories_[index], finding, now);
     if (finding) {
       finding->weight = ComputeFindingWeight(finding->cause, finding->excess, usual_late_share);
     }
-    if (const auto& excess = run_queue_excesses[index];
-        excess && (!finding || finding->weight < 1)) {
-      finding = {SlownessCause::kCpu, *excess};
-    }
-    DiscountBulkWork(node, histories_[index], finding, now);
     node.latency_samples = {};
     const float own_rate = shows_noise(&node) ? histories_[index].finding_rate : 0;
     UpdateNode(node, histories_[index], finding, (rate_sum - own_rate) / other_count, now);
@@ -224,10 +217,6 @@ std::string DescribeSlowness(const NodeSlowness& slowness) {
                  {"has a slow or lossy network link", "round trips"},
                  {"is short of CPU time", "operations"}}};
   const auto& [fault, samples] = kTexts[static_cast<size_t>(slowness.cause)];
-  if (slowness.excess.bucket_index == 0) {
-    return fmt::format("{} (it waits for a core {:.0f}% of the time)", fault,
-                       100 * slowness.excess.share);
-  }
   return fmt::format("{} ({:.0f}% of its {} take over {} ms)", fault, 100 * slowness.excess.share,
                      samples, slowness.excess.GetThreshold() / 1ms);
 }

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "chunkserver/peer_messages.h"
-#include "controller/nodes/latency_outliers.h"
 #include "simulation/harness/message_decoding.h"
 #include "unit/control/test_cluster.h"
 
@@ -197,21 +196,6 @@ TEST_F(SlowNodeTest, NothingMovesOnABusyHost) {
   for (TestNode& node : nodes_) tasks_.Add(PauseRandomly(*node.process));
   simulation_.RunFor(40s);
   EXPECT_THAT(ListEpochs(), testing::Each(1));
-}
-
-// K410.
-TEST(RunQueueTest, OnlyALongWaitThatTheOtherNodesLackIsAnExcess) {
-  const auto is_outlier = [](const LatencySamples& node, const LatencySamples& other) {
-    const auto excesses = FindRunQueueOutliers({&other, &node, &other}, 1s);
-    EXPECT_FALSE(excesses[0] || excesses[2]);
-    return excesses[1].has_value();
-  };
-  const LatencySamples starved{.run_time_us = 300'000, .run_queue_wait_us = 200'000};
-  EXPECT_TRUE(is_outlier(starved, {.run_time_us = 900'000, .run_queue_wait_us = 5000}));
-  // Idle nodes on the same busy host, and nodes that report no times.
-  EXPECT_FALSE(is_outlier(starved, {.run_time_us = 2000, .run_queue_wait_us = 1000}));
-  EXPECT_FALSE(is_outlier(starved, {}));
-  EXPECT_FALSE(is_outlier({.run_time_us = 2000, .run_queue_wait_us = 9000}, {.run_time_us = 2000}));
 }
 
 TEST_F(SlowNodeTest, IdleNodeThatRestartsWithADelayGetsNoPrimaries) {
