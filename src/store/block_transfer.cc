@@ -179,6 +179,11 @@ Task<Status> BlockTransfer::ImportImage(std::vector<ImageBlocks> batch, ImportFi
     CLEAT_CO_ASSIGN_OR_RETURN(std::vector<ImportedRun> decoded,
                               co_await DecodeBlocks(context_.images.scheduler, blocks));
     CLEAT_CO_RETURN_IF_ERROR(CheckAge(blocks));
+    if (blocks.checkpoint_seq < next.layers.copied_seq) {
+      if (next.copy_target) continue;  // A copied layer has later blocks.
+      co_return Status(StatusCode::kConflict, "blocks of checkpoint {} are older than a layer",
+                       blocks.checkpoint_seq);
+    }
     std::ranges::move(decoded, std::back_inserter(runs));
     valid_at = std::max(valid_at, blocks.valid_at);
     scope = std::max(scope, blocks.damage_scope);
@@ -193,7 +198,6 @@ Task<Status> BlockTransfer::ImportImage(std::vector<ImageBlocks> batch, ImportFi
   if (filter == ImportFilter::kIntact && runs.empty()) co_return Status();
   next.image_valid_at = std::max(next.image_valid_at, valid_at);
   for (LayerList& layers = next.layers; const ImageBlocks& blocks : batch) {
-    layers.copied_seq = std::min(layers.copied_seq, blocks.checkpoint_seq);
     if (PrecedesCopyTarget(blocks.cut, next) &&
         (layers.copy_cut.IsEmpty() || blocks.cut.last_id < layers.copy_cut.last_id)) {
       layers.copy_cut = blocks.cut;

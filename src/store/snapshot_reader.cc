@@ -110,7 +110,7 @@ Task<Result<SnapshotChanges>> SnapshotReader::ScanLayers(SnapshotId id, Snapshot
   if (base_id != 0) {
     CLEAT_CO_ASSIGN_OR_RETURN(const Layer base, FindLayer(base_id));
     if (base.number == layer.number) co_return SnapshotChanges{WidenToBlocks(range)};
-    filter = {image_.GetStack().GetNextNumber(base.number), base.cut.last_seq};
+    filter = {image_.GetStack().GetNextNumber(base.number), base.cut.first_seq};
   }
   const OperationBarrier::Token token = image_.BeginRead();
   Image& image = image_.GetStack().GetImage(layer.number);

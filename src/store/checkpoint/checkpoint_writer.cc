@@ -104,7 +104,6 @@ Task<Status> CheckpointWriter::WriteCheckpoint(Seq limit_seq, uint64_t max_charg
   next.stable_epoch = std::max(next.stable_epoch, stable_epoch_);
   Status status;
   if (!overlay->extents.IsEmpty()) {
-    next.layers.copied_seq = 0;  // These records may overwrite later blocks (C4).
     image_.SetApplying(overlay, checkpoint.seq);
     status = co_await image_.BeginUpdate(update, /*is_requested=*/false);
     co_await update.WaitForSlice();  // One log write resumes all checkpoints of a round.
@@ -149,9 +148,12 @@ Task<Checkpoint> CheckpointWriter::CollectRecords(uint64_t max_charge, Seq min_s
     if (header.snapshot_id > next.layers.frozen_id) break;  // Y1
     ++checkpoint.seq;
     checkpoint.request_table.Apply(header);
-    overlay.Insert(record);
-    if (header.type == RecordType::kWrite) update.MarkWritten(header.range);
-    if (header.type == RecordType::kDiscard) update.MarkDiscarded(header.range);
+    // A copied layer has the earlier ones. In the head, their low seq would hide them from copies.
+    if (header.seq > next.layers.copied_seq) {
+      overlay.Insert(record);
+      if (header.type == RecordType::kWrite) update.MarkWritten(header.range);
+      if (header.type == RecordType::kDiscard) update.MarkDiscarded(header.range);
+    }
     charge += record->GetCharge(context_.log) + record->GetOverflowCharge();
     if (checkpoint.seq % kItemsPerSlice == 0) co_await update.WaitForSlice();
   }

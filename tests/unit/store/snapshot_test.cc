@@ -120,6 +120,25 @@ TEST_F(LayerTest, CopyStoresEachVersionOfBlockOnce) {
   EXPECT_EQ(target->GetSnapshotReader().ListSnapshots().size(), 8);
 }
 
+// A forced recovery may keep this state for good (F3).
+TEST_F(LayerTest, RecordBelowCopiedLayerDoesNotReachHead) {
+  Write(0, old_bytes_);
+  Write(0, new_bytes_);
+  TakeSnapshot();
+  TestStore target_store(simulation_, store_.GetOptions());
+  const std::shared_ptr<StoredReplica> target = target_store.StartReplica(kChunk);
+  BlockTransfer& transfer = target->GetBlockTransfer();
+  EXPECT_OK(Await(transfer.BeginCopy(*Await(replica_->GetCheckpointer().CheckpointNow()))));
+  EXPECT_OK(Await(transfer.WriteImage(*Await(replica_->GetBlockTransfer().ReadImage(
+      kWholeChunk, 0, 8 * kMiB, DamagePolicy::kFail, 0, 0)))));
+  EXPECT_OK(Await(transfer.FinishCopy()));
+  EXPECT_OK(Await(transfer.AbortCopy()));
+  EXPECT_OK(Await(target->GetRecordLog().Append(MakeWrite(1, 0, old_bytes_))));
+  target->GetCheckpointer().SetStableSeq(1);
+  EXPECT_EQ(Await(target->GetCheckpointer().CheckpointNow())->seq, 1);
+  EXPECT_EQ(target->GetState().allocated_bytes, kMiB);
+}
+
 TEST_F(LayerTest, DeletionFreesFullDiskForStalledCheckpoint) {
   Write(kGiB, old_bytes_);
   const SnapshotId id = TakeSnapshot();
