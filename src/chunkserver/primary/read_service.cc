@@ -16,7 +16,7 @@ bool NeedsConfirmation(const ShardContext& context) {
 
 // Returns the client's status for an error of the SnapshotReader.
 Status TranslateSnapshotError(const Status& status, const DamageRepairer& repairer) {
-  if (status.code() == StatusCode::kCorruptData && repairer.HasUnrepairableData()) return status;
+  if (status.code() == StatusCode::kCorruptData && repairer.HasExhaustedSources()) return status;
   const bool is_deleted = status.code() == StatusCode::kNotFound;
   return {is_deleted ? StatusCode::kOutOfRange : StatusCode::kUnavailable, "{}", status.message()};
 }
