@@ -34,6 +34,7 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [store-design](store-design.md) | Why the store has a log and checkpoints, and does not write data only once |
 | [store-log](store-log.md) | How the log is framed, and its space reused |
 | [store-image](store-image.md) | How block checksums survive a crash |
+| [snapshot-layers](snapshot-layers.md) | How the store keeps, copies and deletes snapshots |
 | [log-writer](log-writer.md) | Why each disk has one log and one thread |
 | [store-structure](store-structure.md) | Why the store is split by its callers |
 | [log-migration](log-migration.md) | How the several logs of release 0.1.0 become one |
