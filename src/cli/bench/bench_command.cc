@@ -45,6 +45,7 @@ Status RunBench(const GlobalOptions& global, BenchArguments& arguments) {
   }
   for (const auto& apply_override : arguments.overrides) apply_override(options.workload);
   if (options.generator.seed == 0) options.generator.seed = std::random_device()();
+  if (arguments.include_histograms) options.generator.timeline_interval = 1s;
   options.report_phase = [](std::string_view phase) { fmt::print(stderr, "phase: {}\n", phase); };
 
   CLEAT_ASSIGN_OR_RETURN(const Measurement measurement, RunBenchmark(options, [&] {

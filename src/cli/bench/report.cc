@@ -111,23 +111,30 @@ Json MakeReport(const BenchmarkOptions& options, const Measurement& measurement,
     return stream.operation == Operation::kRead;
   });
   const double stall_us = totals.value(Json::json_pointer("/writes/service_time_us/max"), 0.0);
-  return {{"version", kReportVersion},
-          {"ok", GetVerdict(measurement).ok()},
-          {"volume_count", options.volume_names.size()},
-          {"process_count", GetWorkerCount(options)},
-          {"rate", options.workload.rate},
-          {"duration_s", ToSeconds(options.workload.duration)},
-          {"working_set_bytes", options.workload.working_set_bytes},
-          {"seed", options.generator.seed},
-          {"streams", streams},
-          {"totals", totals},
-          {"longest_write_stall_ms", stall_us / 1000},
-          {"generator_lateness_us", SummarizeHistogram(measurement.generator_lateness)},
-          {"unsubmitted_count", measurement.unsubmitted_count},
-          {"error_count", measurement.error_count},
-          {"verified_read_count", measurement.verified_read_count},
-          {"read_back_bytes", measurement.read_back_bytes},
-          {"mismatch_count", measurement.mismatch_count}};
+  Json report = {{"version", kReportVersion},
+                 {"ok", GetVerdict(measurement).ok()},
+                 {"volume_count", options.volume_names.size()},
+                 {"process_count", GetWorkerCount(options)},
+                 {"rate", options.workload.rate},
+                 {"duration_s", ToSeconds(options.workload.duration)},
+                 {"working_set_bytes", options.workload.working_set_bytes},
+                 {"seed", options.generator.seed},
+                 {"streams", streams},
+                 {"totals", totals},
+                 {"longest_write_stall_ms", stall_us / 1000},
+                 {"generator_lateness_us", SummarizeHistogram(measurement.generator_lateness)},
+                 {"unsubmitted_count", measurement.unsubmitted_count},
+                 {"error_count", measurement.error_count},
+                 {"verified_read_count", measurement.verified_read_count},
+                 {"read_back_bytes", measurement.read_back_bytes},
+                 {"mismatch_count", measurement.mismatch_count}};
+  if (!include_histograms) return report;
+  for (const auto& [index, latency] : measurement.small_write_timeline) {
+    report["small_write_timeline"].push_back(
+        {{"start_s", ToSeconds(index * options.generator.timeline_interval)},
+         {"latency_histogram_ns", latency.ToJson()}});
+  }
+  return report;
 }
 
 std::string FormatReport(const Json& report) {
