@@ -15,9 +15,10 @@ sys.path += [str(Path(__file__).resolve().parents[1] / "tests" / name)
 
 # These need the search path above.
 from multihost.fleet import Machine, build_deployment  # noqa: E402
-from multihost.measurement import Schedule, measure_roofline, measure_load  # noqa: E402
+from multihost.measurement import measure_roofline, measure_load  # noqa: E402
+from multihost.schedule import Schedule  # noqa: E402
 from multihost.summary import summarize_results  # noqa: E402
-from outside.deployment import CHUNKSERVER, CONTROLLER  # noqa: E402
+from outside.deployment import CHUNKSERVER  # noqa: E402
 from suite.model import BenchmarkError  # noqa: E402
 
 MEASUREMENTS = {"roofline": measure_roofline, "load": measure_load}
@@ -41,12 +42,11 @@ def parse_arguments() -> argparse.Namespace:
     for name in MEASUREMENTS:
         command = commands.add_parser(name, help=f"measure the {name}")
         command.add_argument("--start-time", type=int, required=True, help="Unix time")
-        command.add_argument("--duration-s", type=int, default=20)
+        command.add_argument("--duration-s", type=int, default=20, help="of the steady phase")
         command.add_argument("--rate", type=int, default=2000, help="writes/s of each machine")
         command.add_argument("--output", type=Path, required=True)
-    kill = commands.add_parser("kill", help="kill the chunkserver, or the controller if it leads")
-    kill.add_argument("role", choices=(CHUNKSERVER, CONTROLLER))
-    kill.add_argument("--time", type=int, required=True, help="Unix time, some seconds ahead")
+    commands.choices["load"].add_argument(
+        "--faults", action="store_true", help="add the phases with faults; needs root and nft")
     commands.add_parser("summarize", help="combine the machines' outputs").add_argument(
         "files", nargs="+", type=Path)
     return parser.parse_args()
@@ -63,16 +63,15 @@ def run_machine_command(arguments: argparse.Namespace) -> None:
     machine = Machine(deployment, arguments.host, arguments.run_directory)
     if arguments.command == "start":
         machine.start_daemons()
-    elif arguments.command == "kill":
-        machine.kill_daemon(arguments.role, arguments.time)
+    elif arguments.command in MEASUREMENTS:
+        schedule = Schedule(arguments.start_time, arguments.duration_s, arguments.rate,
+                            getattr(arguments, "faults", False))
+        arguments.output.write_text(json.dumps(MEASUREMENTS[arguments.command](machine, schedule)))
     elif machine.find_node(CHUNKSERVER) is None:
         if arguments.command == "wait":
             deployment.wait_for_all_chunkservers(timeout_s=300)
     elif arguments.command == "create-volumes":
         machine.create_volumes()
-    elif arguments.command in MEASUREMENTS:
-        schedule = Schedule(arguments.start_time, arguments.duration_s, arguments.rate)
-        arguments.output.write_text(json.dumps(MEASUREMENTS[arguments.command](machine, schedule)))
 
 
 def main() -> int:

@@ -4,7 +4,6 @@ import json
 import os
 import signal
 import subprocess
-import time
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -17,6 +16,8 @@ from suite.processes import run_command
 
 CONTROL_HOST_COUNT = 3
 MAX_RACK_COUNT = 30
+CONTROLLER_PORT = 7000
+CHUNKSERVER_PORT = 7001
 # Each storage machine's client has these volumes: 133 chunks, the fleet's share of one machine.
 LOAD_VOLUME_CHUNK_COUNTS = (64, 32, 16, 10, 5, 3)
 HISTORY_VOLUME_CHUNK_COUNT = 3
@@ -30,8 +31,9 @@ def build_deployment(hosts: list[str], directory: Path, data_directory: Path,
     nodes = []
     for number, host in enumerate(hosts[:CONTROL_HOST_COUNT], 1):
         nodes += [Node(f"{ETCD}-{number}", host, 2379, 2380, bind_host="0.0.0.0"),
-                  Node(f"{CONTROLLER}-{number}", host, 7000)]
-    nodes += [Node(f"{CHUNKSERVER}-{number}", host, 7001, rack=f"rack-{number % MAX_RACK_COUNT}")
+                  Node(f"{CONTROLLER}-{number}", host, CONTROLLER_PORT)]
+    nodes += [Node(f"{CHUNKSERVER}-{number}", host, CHUNKSERVER_PORT,
+                   rack=f"rack-{number % MAX_RACK_COUNT}")
               for number, host in enumerate(hosts[CONTROL_HOST_COUNT:], 1)]
     return Deployment(directory, data_directory, nodes, {CHUNKSERVER: chunkserver_settings})
 
@@ -61,6 +63,9 @@ class Machine:
     def find_node(self, role: str) -> Node | None:
         return next((node for node in self.nodes if node.role == role), None)
 
+    def get_log_path(self, node: Node) -> Path:
+        return self.run_directory / f"{node.name}.log"
+
     def find_pid(self, node: Node) -> int | None:
         """Returns the ID of the node's process if it is running."""
         try:
@@ -75,22 +80,16 @@ class Machine:
             if self.find_pid(node) is not None:
                 continue
             self.deployment.write_config(node)
-            with (self.run_directory / f"{node.name}.log").open("a") as log:
+            with self.get_log_path(node).open("a") as log:
                 process = subprocess.Popen(self.deployment.get_command(node), stdout=log,
                                            stdin=subprocess.DEVNULL, stderr=log)
             (self.run_directory / f"{node.name}.pid").write_text(str(process.pid))
 
-    def kill_daemon(self, role: str, unix_time: int) -> None:
-        """Kills a controller only if it leads now. Leave time for every machine to find that out,
-        or one that asks late would kill the successor."""
-        node = self.find_node(role)
-        pid = None if node is None else self.find_pid(node)
-        if node is None or pid is None:
-            return
-        if role != CONTROLLER or self.run_client("status")["controller_leader"] == node.name:
-            time.sleep(max(0, unix_time - time.time()))
-            os.kill(pid, signal.SIGKILL)
-            print(f"killed {node.name}")
+    def kill_daemon(self, node: Node) -> None:
+        pid = self.find_pid(node)
+        if pid is None:
+            raise BenchmarkError(f"cannot kill {node.name}: it is not running")
+        os.kill(pid, signal.SIGKILL)
 
     def run_client(self, *arguments: str) -> dict[str, Any]:
         report: dict[str, Any] = json.loads(

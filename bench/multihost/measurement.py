@@ -1,29 +1,31 @@
 """One storage machine's part of a measurement. All machines begin at the same Unix time."""
 
 import json
-import os
 import subprocess
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from harness.command import BUILD_DIRECTORY
 from outside.deployment import CHUNKSERVER
 from suite.cleat_cluster import wait_for_phase
-from suite.processes import (finish_command, format_arguments, read_cpu_seconds,
-                             read_max_resident_mib, run_command, start_command)
+from suite.processes import finish_command, format_arguments, run_command, start_command
 
+from .counters import measure_resources
+from .faults import inject_faults, is_partitioned
 from .fleet import HISTORY_VOLUME_CHUNK_COUNT, Machine
+from .schedule import HEAL_RACK, PARTITION_RACK, PHASE_DURATION_S, STEADY, Schedule, sleep_until
 
 HISTORY = BUILD_DIRECTORY / "bin" / "cleat_history"
 RELAY = BUILD_DIRECTORY / "bin" / "cleat-relay"
 RELAY_PORT = 7002
 MAX_RELAY_PEER_COUNT = 16
-WARMUP_S = 3  # The same as cleat-relay's.
+RELAY_WARMUP_S = 3
+STALL_LIMIT_S = 15
 HISTORY_RATE = 20
 FINISH_TIMEOUT_S = 180
 WORKLOAD = """
@@ -48,35 +50,18 @@ share = 0.05
 Result = dict[str, Any]
 
 
-@dataclass
-class Schedule:
-    start_time: int
-    duration_s: int
-    rate: int  # Writes per second of this machine's client.
-
-
-def read_busy_seconds() -> float:
-    """CPU time of the whole machine, other than idle, I/O wait and steal time."""
-    user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
-    return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
-
-
-def measure_cpu(schedule: Schedule, server_pid: int | None) -> Result:
-    """Sleeps until the middle of the measured time, and returns the cores in use before it."""
-    pids = [] if server_pid is None else [server_pid]
-    time.sleep(max(0, schedule.start_time + WARMUP_S - time.time()))
-    interval_s = schedule.duration_s / 2
-    busy_s, server_s = read_busy_seconds(), read_cpu_seconds(pids)
-    time.sleep(interval_s)
-    result = {"machine_cores": (read_busy_seconds() - busy_s) / interval_s}
-    if server_pid is not None and Path(f"/proc/{server_pid}/fd/0").exists():
-        result |= {"server_cores": (read_cpu_seconds(pids) - server_s) / interval_s,
-                   "server_mib": read_max_resident_mib(pids),
-                   "server_descriptors": len(os.listdir(f"/proc/{server_pid}/fd"))}
-    return result
+def build_histogram(buckets: Iterable[tuple[int, int]]) -> list[tuple[int, int]]:
+    """Merges pairs of a latency and a count, with latencies rounded to three digits."""
+    histogram: Counter[int] = Counter()
+    for latency_ns, count in buckets:
+        histogram[int(float(f"{latency_ns:.2e}"))] += count
+    return list(histogram.items())
 
 
 def measure_roofline(machine: Machine, schedule: Schedule) -> Result:
+    if machine.find_node(CHUNKSERVER) is None:
+        return {"phases": {}}
+    duration_s = schedule.steady_duration_s
     hosts = [node.host for node in machine.deployment.list_nodes(CHUNKSERVER)]
     index = hosts.index(machine.host)
     peers = (hosts[index + 1:] + hosts[:index])[:MAX_RELAY_PEER_COUNT]
@@ -84,16 +69,17 @@ def measure_roofline(machine: Machine, schedule: Schedule) -> Result:
             RELAY, "--listen", f"{machine.host}:{RELAY_PORT}",
             "--peers", *(f"{peer}:{RELAY_PORT}" for peer in peers),
             "--directory", machine.deployment.data_directory, "--rate", schedule.rate,
-            "--start-time", schedule.start_time, "--duration-s", schedule.duration_s]) as relay:
-        cpu = measure_cpu(schedule, None)
-        latencies_ns = finish_command(relay, schedule.duration_s + FINISH_TIMEOUT_S).split()
-    histogram = Counter(int(float(f"{int(latency):.2e}")) for latency in latencies_ns)
-    return cpu | {"histogram_ns": list(histogram.items()),
-                  "writes_per_second": len(latencies_ns) / schedule.duration_s}
+            "--start-time", schedule.start_time, "--duration-s", duration_s]) as relay:
+        sleep_until(schedule.start_time + RELAY_WARMUP_S)
+        resources = measure_resources(machine, schedule.start_time + RELAY_WARMUP_S + duration_s)
+        latencies_ns = finish_command(relay, FINISH_TIMEOUT_S).split()
+    histogram = build_histogram((int(latency_ns), 1) for latency_ns in latencies_ns)
+    return {"writes_per_second": len(latencies_ns) / duration_s,
+            "phases": {STEADY: {"histogram_ns": histogram, **resources}}}
 
 
 @contextmanager
-def record_history(machine: Machine, result: Result) -> Iterator[None]:
+def record_history(machine: Machine, stall_limit_s: int, result: Result) -> Iterator[None]:
     """Runs a writer and a reader, and then adds the check of their history to `result`.
 
     The volume keeps its contents, so each check covers the histories of all earlier runs too.
@@ -117,31 +103,56 @@ def record_history(machine: Machine, result: Result) -> Iterator[None]:
             finish_command(client, FINISH_TIMEOUT_S)
     run_command(*build_command("scan", first_id + len(clients)))
     check = subprocess.run(
-        format_arguments([HISTORY, "check", *machine.run_directory.glob("*.history")]),
+        format_arguments([HISTORY, "check", "--stall-limit", stall_limit_s,
+                          *machine.run_directory.glob("*.history")]),
         capture_output=True, text=True)
     result["history"] = json.loads(check.stdout)
 
 
-def measure_load(machine: Machine, schedule: Schedule) -> Result:
+def run_load(machine: Machine, schedule: Schedule) -> Result:
     workload = machine.run_directory / "workload.toml"
     workload.write_text(f"rate = {schedule.rate}\n{WORKLOAD}")
-    node = machine.find_node(CHUNKSERVER)
-    assert node is not None
-    result: Result = {}
-    epochs = machine.list_epochs()
-    with record_history(machine, result), start_command([
+    with start_command([
             *machine.client_command, "--json", "bench", *machine.load_volume_names,
             "--workload", workload, "--overwrite", "--histograms", "--spin", 0,
-            "--start-time", schedule.start_time, "--warmup", f"{WARMUP_S}s",
+            "--start-time", schedule.start_time, "--warmup", "0s",
             "--duration", f"{schedule.duration_s}s"]) as bench:
         wait_for_phase(bench, "warm-up")
-        result["start_delay_s"] = time.time() - schedule.start_time
-        result |= measure_cpu(schedule, machine.find_pid(node))
-        report = json.loads(finish_command(bench, schedule.duration_s + FINISH_TIMEOUT_S))
-    writes = report["totals"]["writes"]
+        start_delay_s = time.time() - schedule.start_time
+        phases: Result = {name: measure_resources(machine, schedule.start_time + seconds.stop)
+                          for name, seconds in schedule.phases.items()}
+        report = json.loads(finish_command(bench, FINISH_TIMEOUT_S))
+    timeline = {round(interval["start_s"] + start_delay_s): interval["latency_histogram_ns"]
+                for interval in report["small_write_timeline"]}
+    for name, seconds in schedule.phases.items():
+        phases[name]["histogram_ns"] = build_histogram(
+            bucket for second in seconds for bucket in timeline.get(second, []))
+    return {"phases": phases, "start_delay_s": start_delay_s,
+            "max_latency_ms_by_second": {
+                second: max(buckets)[0] // 10**6 for second, buckets in timeline.items()},
+            "writes_per_second": report["totals"]["writes"]["requests_per_second"],
+            **{key: report[key]
+               for key in ("unsubmitted_count", "verified_read_count", "mismatch_count")}}
+
+
+def measure_client(machine: Machine, schedule: Schedule) -> Result:
+    """A partitioned client can reach no server, so its wait is no stall of the cluster."""
+    partition_s = PHASE_DURATION_S if is_partitioned(machine, schedule) else 0
+    result: Result = {}
+    epochs = machine.list_epochs()
+    with record_history(machine, STALL_LIMIT_S + partition_s, result):
+        result |= run_load(machine, schedule)
+    if partition_s:
+        del result["phases"][PARTITION_RACK], result["phases"][HEAL_RACK]
+    else:
+        result["history_stall_s"] = max(result["history"]["stalls_us"]["none"]) / 1e6
     return result | {
-        "histogram_ns": writes["latency_histogram_ns"],
-        "changed_epoch_count": sum(old != new for old, new in zip(epochs, machine.list_epochs())),
-        "writes_per_second": writes["requests_per_second"],
-        **{key: report[key] for key in ("longest_write_stall_ms", "unsubmitted_count",
-                                        "verified_read_count", "mismatch_count")}}
+        "changed_epoch_count": sum(old != new for old, new in zip(epochs, machine.list_epochs()))}
+
+
+def measure_load(machine: Machine, schedule: Schedule) -> Result:
+    with ThreadPoolExecutor(1) as executor:
+        faults = executor.submit(inject_faults, machine, schedule)
+        has_client = machine.find_node(CHUNKSERVER) is not None
+        result = measure_client(machine, schedule) if has_client else {"phases": {}}
+        return result | {"injected_faults": faults.result()}
