@@ -83,7 +83,7 @@ def main() -> int:
     elif arguments.command == "summarize":
         summary = summarize_results([json.loads(path.read_text()) for path in arguments.files])
         print(json.dumps(summary))
-        return 1 if summary["history_violations"] or summary.get("mismatch_count") else 0
+        return int(any(map(summary.get, ("history_violations", "mismatch_count", "error_count"))))
     else:
         run_machine_command(arguments)
     return 0

@@ -13,6 +13,7 @@ from typing import Any
 from harness.command import BUILD_DIRECTORY
 from outside.deployment import CHUNKSERVER
 from suite.cleat_cluster import wait_for_phase
+from suite.model import BenchmarkError
 from suite.processes import finish_command, format_arguments, run_command, start_command
 
 from .counters import measure_resources
@@ -74,8 +75,7 @@ def measure_roofline(machine: Machine, schedule: Schedule) -> Result:
         resources = measure_resources(machine, schedule.start_time + RELAY_WARMUP_S + duration_s)
         latencies_ns = finish_command(relay, FINISH_TIMEOUT_S).split()
     histogram = build_histogram((int(latency_ns), 1) for latency_ns in latencies_ns)
-    return {"writes_per_second": len(latencies_ns) / duration_s,
-            "phases": {STEADY: {"histogram_ns": histogram, **resources}}}
+    return {"phases": {STEADY: {"histogram_ns": histogram, **resources}}}
 
 
 @contextmanager
@@ -116,23 +116,28 @@ def run_load(machine: Machine, schedule: Schedule) -> Result:
             *machine.client_command, "--json", "bench", *machine.load_volume_names,
             "--workload", workload, "--overwrite", "--histograms", "--spin", 0,
             "--start-time", schedule.start_time, "--warmup", "0s",
-            "--duration", f"{schedule.duration_s}s"]) as bench:
+            "--duration", f"{schedule.duration_s}s",
+            "--timeout", f"{schedule.duration_s + FINISH_TIMEOUT_S}s"]) as bench:
         wait_for_phase(bench, "warm-up")
         start_delay_s = time.time() - schedule.start_time
         phases: Result = {name: measure_resources(machine, schedule.start_time + seconds.stop)
                           for name, seconds in schedule.phases.items()}
-        report = json.loads(finish_command(bench, FINISH_TIMEOUT_S))
+        # A run with failed requests or wrong reads exits with status 1, and has a report too.
+        output, errors = bench.communicate(timeout=2 * FINISH_TIMEOUT_S)
+    if not output:
+        raise BenchmarkError(f"`cleat bench` printed no report: {errors.strip()}")
+    report = json.loads(output)
     timeline = {round(interval["start_s"] + start_delay_s): interval["latency_histogram_ns"]
                 for interval in report["small_write_timeline"]}
     for name, seconds in schedule.phases.items():
         phases[name]["histogram_ns"] = build_histogram(
             bucket for second in seconds for bucket in timeline.get(second, []))
-    return {"phases": phases, "start_delay_s": start_delay_s,
+    return {"phases": phases, "start_delay_s": start_delay_s, "messages": errors,
             "max_latency_ms_by_second": {
                 second: max(buckets)[0] // 10**6 for second, buckets in timeline.items()},
             "writes_per_second": report["totals"]["writes"]["requests_per_second"],
-            **{key: report[key]
-               for key in ("unsubmitted_count", "verified_read_count", "mismatch_count")}}
+            **{key: report[key] for key in ("unsubmitted_count", "error_count",
+                                            "verified_read_count", "mismatch_count")}}
 
 
 def measure_client(machine: Machine, schedule: Schedule) -> Result:
