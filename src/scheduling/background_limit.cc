@@ -1,7 +1,6 @@
 #include "scheduling/background_limit.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace cleat {
 namespace {
@@ -13,8 +12,6 @@ constexpr uint64_t kMaxBackgroundCost = kMaxQueueBytes;
 constexpr uint64_t kBusyThreadCost = 640 * kKiB;
 // A round is fast if at most one of this many commits exceeds kAcceptableLogLatency.
 constexpr int64_t kCommitsPerSlowCommit = 32;
-// A checkpoint costs about twice as much as its records, and must gain on them.
-constexpr uint64_t kMinShareFactor = 4;
 
 }  // namespace
 
@@ -22,30 +19,16 @@ uint64_t BackgroundLimit::GetMaxCost(Instant now) const {
   // On so slow a disk, the queue that the DiskWindow allows adds little.
   if (!HasCommits(now) || base_latency_ > 2 * kUnpacedDiskQueueDelay) return UINT64_MAX;
   // Rare commits would raise the limit too slowly.
-  return std::max({max_cost_, GetMinRateCost(), GetMinShareCost()})
-         << (now - commit_time_) / kIdlePeriod;
+  return std::max(max_cost_, GetMinRateCost()) << (now - commit_time_) / kIdlePeriod;
 }
 
 uint64_t BackgroundLimit::GetMinRateCost() const {
   return base_latency_.value_or(0s) / 1us * kMinTransferRate / (1s / 1us);
 }
 
-uint64_t BackgroundLimit::GetMinShareCost() const {
-  return kMinShareFactor *
-         static_cast<uint64_t>(std::max(foreground_cost_ - kMinBackgroundCost, 0.0));
-}
-
 void BackgroundLimit::SetQueueing(bool is_queueing, Instant now) {
   if (queueing_start_time_) round_.queueing_time += now - *queueing_start_time_;
   queueing_start_time_ = is_queueing ? std::optional(now) : std::nullopt;
-}
-
-void BackgroundLimit::RecordForegroundWrite(uint64_t cost, Instant start_time, Instant now) {
-  constexpr std::chrono::duration<double> kAveragingTime = kIdlePeriod;
-  const Duration elapsed = now - std::exchange(foreground_write_time_, now);
-  foreground_cost_ *= std::max(1 - elapsed / kAveragingTime, 0.0);
-  foreground_cost_ +=
-      static_cast<double>(cost) * std::min((now - start_time) / kAveragingTime, 1.0);
 }
 
 void BackgroundLimit::RecordCommit(Instant start_time, Instant now, Duration extra_delay) {

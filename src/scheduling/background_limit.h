@@ -33,8 +33,6 @@ class BackgroundLimit {
   void SetQueueing(bool is_queueing, Instant now);
   // An operation that could start has waited `time` for the thread.
   void RecordSliceWait(Duration time) { round_.slice_wait_time += time; }
-  // Call when any foreground log write completes. `cost` is that of its records.
-  void RecordForegroundWrite(uint64_t cost, Instant start_time, Instant now);
   // Call when a log write with a commit completes. Commits may take `extra_delay` longer.
   void RecordCommit(Instant start_time, Instant now, Duration extra_delay);
 
@@ -51,16 +49,11 @@ class BackgroundLimit {
 
   // The cost in flight that gives a disk of a high latency kMinTransferRate.
   uint64_t GetMinRateCost() const;
-  // The cost in flight at which checkpoints keep up with concurrent foreground writes. A lower
-  // limit would turn noise in the latency into a growing backlog (journal/fleet-cpu.md).
-  uint64_t GetMinShareCost() const;
   void AdjustLimit(Instant now, Duration extra_delay);
 
   uint64_t max_cost_ = kMinBackgroundCost;
   std::optional<Duration> base_latency_;  // Of commits, at the minimum.
   Round round_;
-  double foreground_cost_ = 0;  // A moving average of that in flight.
-  Instant foreground_write_time_;
   Instant commit_time_ = Instant::min();
   std::optional<Instant> queueing_start_time_;
   // The latency that last lowered the limit. It does not rise again soon, unless that is tolerable.

@@ -73,8 +73,7 @@ void DiskScheduler::BeginForegroundWrite(Instant now) {
   if (foreground_write_count_++ == 0) gap_deadline_ = now + kMaxForegroundLead;
 }
 
-void DiskScheduler::EndForegroundWrite(uint64_t cost, Instant start_time, Instant now) {
-  limit_.RecordForegroundWrite(cost, start_time, now);
+void DiskScheduler::EndForegroundWrite() {
   if (--foreground_write_count_ > 0) return;
   gap_timer_.Cancel();
   ScheduleDispatch();

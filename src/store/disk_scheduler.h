@@ -74,7 +74,7 @@ class DiskScheduler {
   // Call around each foreground log write. Its flush would have to cover whatever starts meanwhile,
   // so operations wait for a gap between such writes, for up to kMaxForegroundLead.
   void BeginForegroundWrite(Instant now);
-  void EndForegroundWrite(uint64_t cost, Instant start_time, Instant now);
+  void EndForegroundWrite();
 
   // Call before EndForegroundWrite, if the write has a record that is not part of a flood.
   void RecordCommit(Instant start_time, Instant now);

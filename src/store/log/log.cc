@@ -184,15 +184,12 @@ void Log::EndForegroundWrite(std::span<const LogAppend> appends, Instant start_t
   const auto is_commit = [&](const LogAppend& append) {
     return !floods_.IsFlooding(append.flow.volume, start_time);
   };
-  const Instant now = runtime_.clock.Now();
   // Foreground records that saturate the disk are a flood too.
   if (start_time >= excess_foreground_time_ + kIdlePeriod &&
       std::ranges::any_of(appends, is_commit)) {
-    disk_.RecordCommit(start_time, now);
+    disk_.RecordCommit(start_time, runtime_.clock.Now());
   }
-  uint64_t cost = 0;
-  for (const LogAppend& append : appends) cost += GetCost(append.entry->payload_bytes_);
-  disk_.EndForegroundWrite(cost, start_time, now);
+  disk_.EndForegroundWrite();
 }
 
 Task<> Log::WriteBatch(BatchItems items, bool is_requested, const Lane* lane) {
