@@ -81,6 +81,7 @@ void DiskScheduler::EndForegroundWrite() {
 
 bool DiskScheduler::CanStartOperation() {
   if (queue_.IsEmpty()) return false;
+  if (window_.GetInFlightCost() < preemption_.GetCost()) return true;
   const Instant now = runtime_.clock.Now();
   const bool is_at_limit = IsAtLimit(now);
   const bool has_room = !is_at_limit && window_.HasRoom(now);

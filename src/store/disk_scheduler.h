@@ -12,6 +12,7 @@
 #include "scheduling/checkpoint_pacer.h"
 #include "scheduling/disk_queue.h"
 #include "scheduling/disk_window.h"
+#include "scheduling/preemption_allowance.h"
 
 namespace cleat {
 
@@ -78,6 +79,8 @@ class DiskScheduler {
 
   // Call before EndForegroundWrite, if the write has a record that is not part of a flood.
   void RecordCommit(Instant start_time, Instant now);
+  // `delay` is by how much a timer of this thread was late.
+  void RecordSchedulingDelay(Duration delay) { preemption_.RecordDelay(delay); }
   // Lets checkpoints incur `cost` more, and from then on no more than further calls allow. Without
   // a `cost` they are not paced, as is the case initially.
   void PaceCheckpoints(std::optional<double> cost);
@@ -116,6 +119,7 @@ class DiskScheduler {
   Timer pacing_timer_{runtime_.clock};
   DiskWindow window_;
   BackgroundLimit limit_;
+  PreemptionAllowance preemption_;
   Duration extra_delay_{};
   std::list<Instant> read_start_times_;
   Instant completion_time_ = runtime_.clock.Now();

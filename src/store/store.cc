@@ -79,6 +79,9 @@ class LocalStore final : public Store {
   bool IsLowOnSpace() const override { return admission_.IsLowOnSpace(); }
   bool IsOutOfSpace() const override { return admission_.IsOutOfSpace(); }
   StoreStats GetStats() const override;
+  void RecordSchedulingDelay(Duration delay) override {
+    disk_scheduler_.RecordSchedulingDelay(delay);
+  }
   std::vector<uint64_t> GetPositionOffsets() const override { return position_offsets_; }
   Task<Status> CheckFiles() override;
   void SetFailureHandler(Callback<void(const Status&)> handler) override;

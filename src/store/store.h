@@ -104,6 +104,8 @@ class Store {
   // good.
   virtual bool IsOutOfSpace() const = 0;
   virtual StoreStats GetStats() const = 0;
+  // See DiskScheduler::RecordSchedulingDelay.
+  virtual void RecordSchedulingDelay(Duration delay) = 0;
   // Empty unless the log is merged. StoreStats::position plus an offset, modulo 2^64, continues the
   // position of one former shard's log. Constant.
   virtual std::vector<uint64_t> GetPositionOffsets() const = 0;

@@ -81,6 +81,7 @@ Task<> LatencySampler::SamplePeriodically() {
     const Duration lateness = std::clamp(context_.Now() - due_at, 0ns, kStallTimeout);
     LatencyHistogram::RecordSample(*report_.mutable_scheduling_counts(), lateness,
                                    static_cast<uint32_t>(1 + lateness / interval));
+    context_.store.RecordSchedulingDelay(lateness);
     const StoreStats stats = context_.store.GetStats();
     // The log of a hung disk may be idle.
     const Duration disk_latency =
