@@ -17,7 +17,7 @@ These were compared on paper. Only the second was built.
 | One process for each disk, under a supervisor | The same for the protocol, and it also isolates a crash. It needs a metrics port for each disk, and a second mechanism beside systemd |
 
 The cost is that control traffic grows with disks instead of machines. Each disk has a port, a control thread, heartbeats and
-its own peers, and counts as a node in the controller's [scale limits](../docs/performance.md#scale).
+its own peers, and counts as a node in the controller's [scale limits](../docs/scale.md).
 
 ## What had to change
 
