@@ -42,6 +42,7 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [store-checkpoint-pacing](store-checkpoint-pacing.md) | How fast checkpoints run (partly replaced by the disk scheduler) |
 | [disk-scheduler](disk-scheduler.md) | Why all background I/O shares one queue |
 | [background-limit](background-limit.md) | How the latency of commits bounds background I/O |
+| [bulk-beside-commits](bulk-beside-commits.md) | Where a commit's time goes on a disk, and one flush for a bulk record (not adopted) |
 | [bulk-write-once](bulk-write-once.md) | Why bulk data is still written twice |
 | [disk-submission](disk-submission.md) | How disk I/O is submitted to io_uring |
 | [disk-faults](disk-faults.md) | How faults are found that no write reveals |

@@ -1,12 +1,43 @@
 # Figures for release 0.3.0
 
-These are the runs behind [Performance](../docs/performance.md). `new` is commit 11f975da, and `old` is release 0.2.0 (c0b4e74). Each command ran once, and no run is omitted.
+These are the runs behind [Performance](../docs/performance.md). `final` is commit 3d2d2050 before its last rebase, `new` is commit 11f975da, and `old` is release 0.2.0 (c0b4e74). Each command ran once, and no run is omitted.
 The machine was an otherwise idle VM with 32 AMD EPYC vCPUs, Linux 6.18, and ext4 without a journal on one virtual disk.
 
 `cleat-load` of 11f975da did not start with the library of 0.2.0, which lacks the file API. So it was built with the three `#pragma weak` lines that
 `bench/load/library_front_end.cc` now has.
 
-## Findings
+## The final series
+
+The rebase added three commits, none to the data path. Later commits were not measured. [Both builds](#both-builds) explains the format.
+
+- T2, T3 and T20 are missed. 0.2.0 did not run again at 24,000 writes/s.
+- On the disk, both builds were far slower than in the earlier series, although 0.2.0 is the same code. [This disk stalls by itself](bulk-beside-commits.md), but no bare writer ran beside these runs.
+- There, two runs of `final` have a median interval p99 of 5 to 6 ms, against at most 2.4 for 0.2.0. That was not traced, so a regression is not excluded.
+
+```text
+$compare --rates 6000
+old commit 0.332/0.975/1.84/7.89 small 0.926 (0.786) reads 0.778 late 0.034 5993/s cores 9.1+12.0 switches 1.1+0.0 packets 13.0+3.6
+final commit 0.303/0.791/1.18/8.47 small 0.664 (0.647) reads 0.524 late 0.0333 6010/s cores 9.6+12.0 switches 1.6+0.0 packets 12.9+3.5
+old commit 0.336/1.04/1.87/7.12 small 1.02 (0.901) reads 0.872 late 0.0301 5988/s cores 7.7+12.0 switches 1.4+0.0 packets 12.7+3.5
+final commit 0.289/0.733/0.995/3.9 small 0.606 (0.596) reads 0.489 late 0.0356 5997/s cores 9.6+12.0 switches 1.5+0.0 packets 13.0+3.5
+old commit 0.322/0.934/1.72/8.03 small 0.893 (0.791) reads 0.75 late 0.0302 6040/s cores 8.4+12.0 switches 1.1+0.0 packets 12.9+3.5
+final commit 0.297/0.766/1.08/3.64 small 0.631 (0.614) reads 0.502 late 0.0348 5983/s cores 9.6+12.0 switches 1.7+0.0 packets 13.0+3.5
+
+bench/compare.py build --rates 24000
+final commit 0.379/1.07/1.74/6.71 small 3.6 (0.94) reads 0.795 late 0.0435 24000/s cores 14.7+12.0 switches 0.1+0.0 packets 9.2+3.5
+final commit 0.399/1.15/1.68/3.82 small 2.04 (1.05) reads 0.737 late 0.0402 24035/s cores 14.7+12.0 switches 0.1+0.0 packets 9.0+3.5
+final commit 0.379/1.14/1.86/10.1 small 3.36 (1.02) reads 0.807 late 0.0397 24036/s cores 14.0+12.0 switches 0.2+0.0 packets 9.2+3.5
+
+$compare --profile disk --settle-s 30 --rates 2000
+old commit 0.565/2.11/4.72/14.6 small 1.98 (1.61) reads 0.963 late 0.0294 1980/s cores 3.4+12.0 switches 6.7+0.0 packets 13.1+3.5
+final commit 0.496/6.49/16.2/29 small 6.42 (4.98) reads 4.33 late 0.0264 2015/s cores 3.3+11.9 switches 3.8+0.1 packets 13.5+3.5
+old commit 0.553/10.9/29.6/66.5 small 12.1 (1.95) reads 5.21 late 0.028 1989/s cores 3.4+12.0 switches 6.2+0.0 packets 13.0+3.5
+final commit 0.545/8.13/13.4/19.3 small 8.06 (6.01) reads 4.92 late 0.026 2009/s cores 3.3+11.9 switches 2.9+0.2 packets 13.4+3.5
+old commit 0.61/17.3/118/166 small 16.6 (2.42) reads 5.93 late 0.0297 2023/s cores 3.4+12.0 switches 6.3+0.0 packets 12.8+3.4
+final commit 0.492/10.8/39.8/65.1 small 9.31 (1.23) reads 4.18 late 0.0273 2010/s cores 3.3+11.9 switches 3.6+0.1 packets 13.4+3.4
+```
+
+## Findings at 11f975da
 
 - The median commit p99 is lower than that of 0.2.0 in every comparison with three runs. On the reference profile, part of that is [a more accurate emulation](disk-submission.md#what-the-injection-added).
 - T2, T3, T20 and T21 are missed. T16 holds only through NBD, in two of three runs. T11 is missed during a rebuild and a flood.
