@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/test_hooks.h"
+#include "base/tuning.h"
 
 namespace cleat {
 namespace {
@@ -20,6 +21,10 @@ constexpr float kMinFindingWeight = 0.25F;
 constexpr float kOwnLatenessFactor = 16;
 constexpr float kMinOwnLatenessWeight = 0.7F;
 constexpr size_t kLateBucketIndex = LatencyHistogram::GetBucketIndex(1024us);
+// From this usual share of late timers, the whole cluster is short of CPU time.
+constexpr float kClusterShortageLateShare = 1 / kOwnLatenessFactor;
+// During that shortage, one of this many nodes may become slow in each kRelapsePeriod.
+constexpr int64_t kNodesPerSlowNodeInShortage = 10;
 // This many changes of primary in one period explain a lack of CPU time for a while.
 constexpr int64_t kBulkHandoverCount = 32;
 constexpr Duration kBulkHandoverDuration = 4s;
@@ -51,6 +56,14 @@ float ComputeFindingWeight(SlownessCause cause, LatencyExcess excess, float usua
   return std::clamp(std::max(weight, excess.share / kDecisiveShare), kMinFindingWeight, 1.0F);
 }
 
+// Returns how many more nodes may become slow while the cluster is short of CPU time.
+int64_t CountShortageAllowance(const std::vector<NodeState*>& nodes, Instant now) {
+  return std::max<int64_t>(std::ssize(nodes) / kNodesPerSlowNodeInShortage, 1) -
+         std::ranges::count_if(nodes, [now](const NodeState* node) {
+           return now < node->slowness.began_at + kRelapsePeriod;
+         });
+}
+
 Duration GetHoldTime(const NodeState& node, Duration hold_time) {
   // A restart may be a repair.
   if (node.registered_at > node.slowness.confirmed_at) return kMinHoldTime;
@@ -76,6 +89,7 @@ void SlowNodeDetector::EvaluatePeriod(Instant now) {
     shares.AddCounts(scheduling, 1 / std::max(scheduling.CountSamples(), 1.0F));
   }
   const float usual_late_share = ComputeUsualLateShare();
+  int64_t shortage_allowance = CountShortageAllowance(nodes, now);
   for (size_t index = 0; index < nodes.size(); ++index) {
     NodeState& node = *nodes[index];
     std::optional<Finding> finding;
@@ -86,12 +100,16 @@ void SlowNodeDetector::EvaluatePeriod(Instant now) {
     }
     AttributeToCpu(histories_[index], finding);
     DiscountBulkWork(node, histories_[index], finding, now);
+    if (usual_late_share >= kClusterShortageLateShare) {
+      DiscountClusterShortage(node, shortage_allowance, finding, now);
+    }
     if (finding) {
       finding->weight = ComputeFindingWeight(finding->cause, finding->excess, usual_late_share);
     }
     node.latency_samples = {};
     const float own_rate = shows_noise(&node) ? histories_[index].finding_rate : 0;
     UpdateNode(node, histories_[index], finding, (rate_sum - own_rate) / other_count, now);
+    if (node.slowness.began_at == now) --shortage_allowance;
   }
 }
 
@@ -168,6 +186,19 @@ void SlowNodeDetector::DiscountBulkWork(const NodeState& node, NodeHistory& hist
        now < history.bulk_handovers_at + kBulkHandoverDuration) ||
       (finding->excess.GetThreshold() < kMaxLinkQueueDelay &&
        now < history.bulk_transfer_at + kBulkTransferDuration)) {
+    finding.reset();
+  }
+}
+
+// Each node is then the slowest for some seconds, and none has the CPU time for its primaries.
+void SlowNodeDetector::DiscountClusterShortage(const NodeState& node, int64_t allowance,
+                                               std::optional<Finding>& finding, Instant now) {
+  if (!finding || node.is_slow) return;
+  const bool is_disk_stall =
+      finding->cause == SlownessCause::kDisk && finding->excess.GetThreshold() >= kStallTimeout;
+  const bool is_allowed = allowance > 0 || now < node.slowness.began_at + kRelapsePeriod;
+  if (finding->cause == SlownessCause::kCpu || finding->excess.share < kDecisiveShare ||
+      !(is_allowed || is_disk_stall)) {
     finding.reset();
   }
 }

@@ -44,6 +44,10 @@ class SlowNodeDetector {
   // Clears `finding` if the node's own handovers or bulk transfers explain it.
   static void DiscountBulkWork(const NodeState& node, NodeHistory& history,
                                std::optional<Finding>& finding, Instant now);
+  // Clears `finding` if a lack of CPU time on all nodes may explain it. `allowance` is the number
+  // of further nodes that may become slow.
+  static void DiscountClusterShortage(const NodeState& node, int64_t allowance,
+                                      std::optional<Finding>& finding, Instant now);
   // `noise_rate` is the mean `finding_rate` of the other nodes.
   void UpdateNode(NodeState& node, NodeHistory& history, const std::optional<Finding>& finding,
                   float noise_rate, Instant now);

@@ -59,9 +59,27 @@ class SlowNodeTest : public ClusterTest {
     }
   }
 
+  // Each process waits for a core for about a third of the time. The waits of `starved_node_` are
+  // 30 times as long.
+  void StartCpuShortage() {
+    for (TestNode& node : nodes_) tasks_.Add(WaitForCoreRepeatedly(node));
+    simulation_.RunFor(3s);
+  }
+
+  std::string starved_node_;
   TaskGroup tasks_;
 
  private:
+  Task<> WaitForCoreRepeatedly(TestNode& node) {
+    Random& random = simulation_.GetRandom();
+    for (;; node.process->Resume()) {
+      co_await simulation_.Sleep(random.DrawLogUniformDuration({1ms, 10ms}));
+      node.process->Pause();
+      co_await simulation_.Sleep(random.DrawLogUniformDuration({1ms, 3ms}) *
+                                 (node.name == starved_node_ ? 30 : 1));
+    }
+  }
+
   Task<> PausePeriodically(SimulatedProcess& process, Duration pause, Duration period) {
     for (;; process.Resume()) {
       co_await simulation_.Sleep(period - pause);
@@ -196,6 +214,29 @@ TEST_F(SlowNodeTest, NothingMovesOnABusyHost) {
   for (TestNode& node : nodes_) tasks_.Add(PauseRandomly(*node.process));
   simulation_.RunFor(40s);
   EXPECT_THAT(ListEpochs(), testing::Each(1));
+}
+
+// K491.
+TEST_F(SlowNodeTest, NothingMovesIfAllNodesAreShortOfCpu) {
+  StartLoadedCluster();
+  StartCpuShortage();
+  for (const TestNode& node : nodes_) {
+    starved_node_ = node.name;
+    simulation_.RunFor(5s);
+  }
+  EXPECT_THAT(ListEpochs(), testing::Each(1));
+}
+
+// K491. The kernel's network stack waits for a core too, which no timer of the shard shows.
+TEST_F(SlowNodeTest, OnlyOneLinkIsFoundIfAllNodesAreShortOfCpu) {
+  StartLoadedCluster();
+  StartCpuShortage();
+  for (const TestNode& node : nodes_) {
+    DelayLink(node.name, {{25ms, 25ms}});
+    simulation_.RunFor(5s);
+    DelayLink(node.name, {});
+  }
+  EXPECT_THAT(ListSlowNodes(), testing::ElementsAre("node0"));
 }
 
 TEST_F(SlowNodeTest, IdleNodeThatRestartsWithADelayGetsNoPrimaries) {
