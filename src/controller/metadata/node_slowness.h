@@ -34,6 +34,9 @@ inline constexpr std::array<std::string_view, 3> kSlownessCauseNames = {"disk", 
 
 // The part of a node's samples that far exceeds the cluster's usual latency.
 struct LatencyExcess {
+  // Noise delays fewer of a node's samples.
+  static constexpr float kDecisiveShare = 0.5F;
+
   Duration GetThreshold() const { return LatencyHistogram::GetLowerBound(bucket_index); }
   // What it adds to the mean latency, at least.
   float GetCostUs() const { return share * static_cast<float>(GetThreshold() / 1us); }

@@ -16,6 +16,7 @@ constexpr float kMinExcessSampleCount = 3;
 // A lower load in one period explains no latency.
 constexpr uint64_t kMinExplanatoryLoad = 64 * kMiB;
 constexpr float kBaselineDecay = 1.0F / 16;
+constexpr uint64_t kToleratedLoadDecayPeriods = 16;
 
 // With `omits_worst_link`, one bad link is the fault of neither of its ends.
 LatencyHistogram PoolPaths(const NodeLatencies& node, const std::vector<bool>& is_peer_excluded,
@@ -80,6 +81,8 @@ size_t ComputeLoadDistance(uint64_t load, uint64_t usual_load) {
 std::vector<std::optional<LatencyExcess>> LatencyOutlierFinder::FindOutliers(
     const std::vector<NodeLatencies>& nodes) {
   std::vector<std::optional<LatencyExcess>> excesses(nodes.size());
+  tolerated_loads_.resize(nodes.size());
+  for (uint64_t& load : tolerated_loads_) load -= load / kToleratedLoadDecayPeriods;
   std::vector<bool> is_at_fault(nodes.size());
   for (size_t index = 0; index < nodes.size(); ++index) is_at_fault[index] = nodes[index].is_slow;
   const std::vector<size_t> ranking = RankNodes(nodes, is_at_fault);
@@ -92,16 +95,34 @@ std::vector<std::optional<LatencyExcess>> LatencyOutlierFinder::FindOutliers(
   const uint64_t usual_load = std::max(ComputeMedianLoad(nodes, ranking), kMinExplanatoryLoad);
   // In this order, an outlier's links are excluded before its peers are examined.
   for (const size_t index : ranking) {
-    excesses[index] = FindExcess(PoolPaths(nodes[index], is_at_fault, /*omits_worst_link=*/true),
-                                 baseline, ComputeLoadDistance(nodes[index].load, usual_load));
+    excesses[index] =
+        FindUnexplainedExcess(PoolPaths(nodes[index], is_at_fault, /*omits_worst_link=*/true),
+                              baseline, nodes[index].load, usual_load, tolerated_loads_[index]);
     if (excesses[index]) is_at_fault[index] = true;
   }
   return excesses;
 }
 
+std::optional<LatencyExcess> LatencyOutlierFinder::FindUnexplainedExcess(
+    const LatencyHistogram& samples, const LatencyHistogram& baseline, uint64_t load,
+    uint64_t usual_load, uint64_t& tolerated_load) const {
+  if (!samples.IsEmpty() && !FindExcess(samples, baseline, 0, kMinExcessShare)) {
+    tolerated_load = load;
+  }
+  if (const auto excess =
+          FindExcess(samples, baseline, ComputeLoadDistance(load, usual_load), kMinExcessShare)) {
+    return excess;
+  }
+  // A constant load delays a few samples in some periods, but not suddenly most of them.
+  return FindExcess(samples, baseline,
+                    ComputeLoadDistance(load, std::max(usual_load, tolerated_load)),
+                    LatencyExcess::kDecisiveShare);
+}
+
 std::optional<LatencyExcess> LatencyOutlierFinder::FindExcess(const LatencyHistogram& samples,
                                                               const LatencyHistogram& baseline,
-                                                              size_t load_distance) const {
+                                                              size_t load_distance,
+                                                              float min_share) const {
   // Without any baseline, only a stall counts.
   const size_t first_index = earlier_baselines_.IsEmpty() ? LatencyHistogram::kBucketCount - 1
                                                           : kMinExcessBucketIndex + load_distance;
@@ -114,7 +135,7 @@ std::optional<LatencyExcess> LatencyOutlierFinder::FindExcess(const LatencyHisto
     const float usual_share =
         std::max(baseline.GetShare(usual_index), earlier_baselines_.GetShare(usual_index));
     const LatencyExcess excess{index, samples.GetShare(index)};
-    if (excess.share >= std::max(kMinExcessShare, kExcessShareFactor * usual_share) &&
+    if (excess.share >= std::max(min_share, kExcessShareFactor * usual_share) &&
         (!largest || excess.GetCostUs() > largest->GetCostUs())) {
       largest = excess;
     }

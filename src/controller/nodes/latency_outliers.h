@@ -24,15 +24,22 @@ struct NodeLatencies {
 // number of paths. src/controller/README.md has the rules.
 class LatencyOutlierFinder {
  public:
-  // Call once for each period. The result has an entry for each of `nodes`.
+  // Call once for each period. Each node keeps its index in `nodes`, and has that in the result.
   std::vector<std::optional<LatencyExcess>> FindOutliers(const std::vector<NodeLatencies>& nodes);
 
  private:
+  // Ignores an excess that the node's own `load` explains. Updates `tolerated_load`.
+  std::optional<LatencyExcess> FindUnexplainedExcess(const LatencyHistogram& samples,
+                                                     const LatencyHistogram& baseline,
+                                                     uint64_t load, uint64_t usual_load,
+                                                     uint64_t& tolerated_load) const;
   std::optional<LatencyExcess> FindExcess(const LatencyHistogram& samples,
-                                          const LatencyHistogram& baseline,
-                                          size_t load_distance) const;
+                                          const LatencyHistogram& baseline, size_t load_distance,
+                                          float min_share) const;
 
   LatencyHistogram earlier_baselines_;  // Decays with each period that has a baseline.
+  // Each node's load in its last period without an excess. It decays.
+  std::vector<uint64_t> tolerated_loads_;
 };
 
 }  // namespace cleat

@@ -13,7 +13,7 @@ namespace {
 constexpr float kSlowScore = 2.5F;
 constexpr float kConfirmationScore = 1.5F;
 constexpr float kMaxScore = 3;
-// A finding weighs less if it is below both this latency and kDecisiveShare.
+// A finding weighs less if it is below both this latency and LatencyExcess::kDecisiveShare.
 constexpr Duration kFullWeightLatency = 8ms;
 constexpr float kMinFindingWeight = 0.25F;
 // A lack of CPU time is a node's own if it delays this many times the usual share of samples.
@@ -36,8 +36,6 @@ constexpr Duration kMaxLinkQueueDelay = 50ms;
 constexpr float kMinScoreDecay = 0.1F;
 constexpr float kMaxScoreDecay = 0.9F;
 constexpr float kScoreDecayPerNoiseRate = 4;
-// Noise delays fewer of a node's samples, so there is no decay in a period with this share.
-constexpr float kDecisiveShare = 0.5F;
 constexpr float kFindingRateDecay = 1.0F / 32;
 constexpr float kShareDecay = 1.0F / 8;
 
@@ -53,7 +51,8 @@ float ComputeFindingWeight(SlownessCause cause, LatencyExcess excess, float usua
     const bool is_own = excess.share >= kOwnLatenessFactor * usual_late_share;
     weight = is_own ? std::max(weight, kMinOwnLatenessWeight) : 0;
   }
-  return std::clamp(std::max(weight, excess.share / kDecisiveShare), kMinFindingWeight, 1.0F);
+  return std::clamp(std::max(weight, excess.share / LatencyExcess::kDecisiveShare),
+                    kMinFindingWeight, 1.0F);
 }
 
 // Returns how many more nodes may become slow while the cluster is short of CPU time.
@@ -197,8 +196,8 @@ void SlowNodeDetector::DiscountClusterShortage(const NodeState& node, int64_t al
   const bool is_disk_stall =
       finding->cause == SlownessCause::kDisk && finding->excess.GetThreshold() >= kStallTimeout;
   const bool is_allowed = allowance > 0 || now < node.slowness.began_at + kRelapsePeriod;
-  if (finding->cause == SlownessCause::kCpu || finding->excess.share < kDecisiveShare ||
-      !(is_allowed || is_disk_stall)) {
+  if (finding->cause == SlownessCause::kCpu ||
+      finding->excess.share < LatencyExcess::kDecisiveShare || !(is_allowed || is_disk_stall)) {
     finding.reset();
   }
 }
@@ -209,7 +208,7 @@ void SlowNodeDetector::UpdateNode(NodeState& node, NodeHistory& history,
   if (!node.is_slow) {
     history.finding_rate += kFindingRateDecay * ((finding ? 1.0F : 0.0F) - history.finding_rate);
   }
-  if (!finding || finding->excess.share < kDecisiveShare) {
+  if (!finding || finding->excess.share < LatencyExcess::kDecisiveShare) {
     const float decay = kMinScoreDecay + kScoreDecayPerNoiseRate * noise_rate;
     history.score = std::max(history.score - std::min(decay, kMaxScoreDecay), 0.0F);
   }

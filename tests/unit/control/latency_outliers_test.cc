@@ -64,6 +64,21 @@ TEST(LatencyOutlierTest, OwnLoadExplainsOnlyAModerateLatency) {
   EXPECT_THAT(ListOutliers(nodes), ElementsAre(500));
 }
 
+// K410.
+TEST(LatencyOutlierTest, LoadThatANodeHasJustToleratedExplainsNoLatency) {
+  LatencyOutlierFinder finder;
+  const auto is_outlier = [&](Duration delay, uint64_t load_factor) {
+    std::vector<NodeLatencies> nodes = MakeFleetWithDelays({{10, delay}});
+    nodes[10].load *= load_factor;
+    return finder.FindOutliers(nodes)[10].has_value();
+  };
+  EXPECT_FALSE(is_outlier(0ms, 3));
+  for (int period = 0; period < 5; ++period) EXPECT_TRUE(is_outlier(2ms, 3));
+  EXPECT_FALSE(is_outlier(2ms, 9));
+  for (int period = 0; period < 10; ++period) is_outlier(2ms, 3);
+  EXPECT_FALSE(is_outlier(2ms, 3));
+}
+
 TEST(LatencyOutlierTest, WithoutABaselineOnlyAStallCounts) {
   for (const Duration latency : {Duration(300ms), Duration(5s)}) {
     LatencyHistogram::EncodedCounts counts;

@@ -209,6 +209,30 @@ TEST_F(SlowNodeTest, NothingMovesForAClientsOwnLink) {
   EXPECT_THAT(ListEpochs(), testing::Each(1));
 }
 
+// K560, which tests/simulation/open_bugs.txt runs as an expected failure.
+TEST_F(SlowNodeTest, DISABLED_NodeThatIsSlowOnlyForClientsLosesItsPrimaries) {
+  StartLoadedCluster();
+  SimulatedNetwork& network = simulation_.GetNetwork();
+  network.SetFilter([](const NetworkPort& from, const NetworkPort& to, const Message&) {
+    return from.machine == "node0" && to.machine == "client" ? FilterAction::kHold
+                                                             : FilterAction::kDeliver;
+  });
+  for (int round = 0; round < 250; ++round) {
+    simulation_.RunFor(20ms);
+    network.ReleaseHeldMessages();
+  }
+  EXPECT_EQ(CountPrimaries("node0"), 0) << "the slow node kept its primaries";
+  network.SetFilter(nullptr);
+}
+
+// K410, which tests/simulation/open_bugs.txt runs as an expected failure.
+TEST_F(SlowNodeTest, DISABLED_NodeWithShortPausesLosesItsPrimariesIn5Seconds) {
+  StartLoadedCluster();
+  StartPauses("node0", 2ms, 50ms);
+  simulation_.RunFor(5s);
+  EXPECT_EQ(CountPrimaries("node0"), 0) << "the slow node kept its primaries";
+}
+
 TEST_F(SlowNodeTest, NothingMovesOnABusyHost) {
   StartLoadedCluster();
   for (TestNode& node : nodes_) tasks_.Add(PauseRandomly(*node.process));
