@@ -22,7 +22,6 @@ enum class Durability : uint8_t {
   // The same, for a write that freeing space depends on. Like kDurable, it has priority when a
   // copy-on-write file system is full.
   kUnsyncedMetadata,
-  kUnsyncedLog,  // Needs a later Sync too, and is otherwise treated as kDurableBackground.
   // Durable on completion (RWF_DSYNC), but only over blocks that were written and synced before.
   // ext4 before Linux 6.1.64 does not sync the new size of a file that such a write extends.
   kDurable,
@@ -30,7 +29,6 @@ enum class Durability : uint8_t {
 };
 
 constexpr bool IsDurable(Durability durability) { return durability >= Durability::kDurable; }
-constexpr bool IsLogWrite(Durability durability) { return durability >= Durability::kUnsyncedLog; }
 
 // Processes the buffer of one read or write, possibly on another thread. It must own all that it
 // uses, since dropping the operation's Task does not stop it. The File's thread destroys it.

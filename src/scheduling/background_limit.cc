@@ -22,13 +22,6 @@ uint64_t BackgroundLimit::GetMaxCost(Instant now) const {
   return std::max(max_cost_, GetMinRateCost()) << (now - commit_time_) / kIdlePeriod;
 }
 
-uint64_t BackgroundLimit::GetOperationBytes(Instant now) const {
-  // On a slower disk, the size of one operation adds little to a commit, and decides the rate.
-  const bool is_disk_fast = base_latency_ && *base_latency_ <= 2 * kAcceptableLogLatency;
-  return is_disk_fast && GetMaxCost(now) < kBackgroundOperationBytes ? kMinBackgroundCost
-                                                                     : kBackgroundOperationBytes;
-}
-
 uint64_t BackgroundLimit::GetMinRateCost() const {
   return base_latency_.value_or(0s) / 1us * kMinTransferRate / (1s / 1us);
 }

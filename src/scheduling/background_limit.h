@@ -7,9 +7,9 @@
 
 namespace cleat {
 
-// While a disk has commits, a background transfer is split into operations of at most this size.
+// While a disk has commits, a background transfer is split into operations of this size.
 inline constexpr uint64_t kBackgroundOperationBytes = 128 * kKiB;
-// One operation of such a transfer fills it. Two pages do, or four syncs.
+// One operation of that size fills it. Two pages do, or four syncs.
 inline constexpr uint64_t kMinBackgroundCost = 64 * kKiB;
 // A log write of this latency leaves a commit far below 1 ms.
 inline constexpr Duration kAcceptableLogLatency = 300us;
@@ -28,8 +28,6 @@ class BackgroundLimit {
   bool IsHigh() const { return max_cost_ >= kSequentialIoBytes; }
   // Another operation may start while less than this is in flight.
   uint64_t GetMaxCost(Instant now) const;
-  // The size into which transfers without flushes are split while the disk has commits.
-  uint64_t GetOperationBytes(Instant now) const;
 
   // Whether an operation waits because of this limit, from `now` on.
   void SetQueueing(bool is_queueing, Instant now);

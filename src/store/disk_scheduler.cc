@@ -11,7 +11,7 @@ constexpr uint64_t kMaxSmallOperationBytes = kMaxGroupCommitBytes * 5 / 4;
 void DiskScheduler::Releaser::operator()(DiskScheduler* scheduler) const {
   if (operation) {
     scheduler->window_.RemoveOperation(*operation);
-    if (operation->cost > kMinBackgroundCost) --scheduler->large_operation_count_;
+    if (operation->cost > kBackgroundOperationBytes) --scheduler->large_operation_count_;
   } else {
     --scheduler->bypass_count_;
   }
@@ -38,13 +38,8 @@ Task<DiskScheduler::Permit> DiskScheduler::Acquire(DiskFlow flow, uint64_t io_by
 }
 
 uint64_t DiskScheduler::LimitOperationBytes(uint64_t max_bytes) const {
-  return ShouldSplitTransfers() ? std::min(max_bytes, kBackgroundOperationBytes) : max_bytes;
-}
-
-uint64_t DiskScheduler::LimitUnsyncedOperationBytes(uint64_t max_bytes) const {
-  // Smaller operations lower the rate, which late checkpoints need.
-  if (!ShouldSplitTransfers() || are_checkpoints_overdue_) return LimitOperationBytes(max_bytes);
-  return std::min(max_bytes, limit_.GetOperationBytes(runtime_.clock.Now()));
+  const bool should_split = splits_transfers_ && limit_.HasCommits(runtime_.clock.Now());
+  return should_split ? std::min(max_bytes, kBackgroundOperationBytes) : max_bytes;
 }
 
 void DiskScheduler::PaceCheckpoints(std::optional<double> cost) {
@@ -131,7 +126,7 @@ Task<> DiskScheduler::DispatchOperations() {
     const auto promise = std::exchange(*waiter, std::nullopt);
     if (!promise) continue;
     dispatch_time_ = now;
-    if (cost > kMinBackgroundCost) ++large_operation_count_;
+    if (cost > kBackgroundOperationBytes) ++large_operation_count_;
     promise->Set(Permit(this, Releaser(window_.AddOperation(cost, dispatch_time_))));
     while (!small_operations_.empty() && !*small_operations_.front()) small_operations_.pop_front();
   }

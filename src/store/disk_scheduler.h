@@ -42,10 +42,6 @@ class DiskScheduler {
   Task<Permit> Acquire(DiskFlow flow, uint64_t io_bytes, uint64_t transfer_bytes);
   // Returns the size of the next operation of a transfer that would prefer `max_bytes`.
   uint64_t LimitOperationBytes(uint64_t max_bytes) const;
-  // The same, if a further operation costs no flush.
-  uint64_t LimitUnsyncedOperationBytes(uint64_t max_bytes) const;
-  // Whether the BackgroundLimit applies: the disk has commits, and is not slow anyway.
-  bool IsLimitActive() const { return limit_.GetMaxCost(runtime_.clock.Now()) != UINT64_MAX; }
 
   // Holds `permit` until `operation`, which has just started, completes.
   template <typename T>
@@ -105,9 +101,6 @@ class DiskScheduler {
   using Waiter = std::shared_ptr<std::optional<Promise<Permit>>>;
 
   bool IsAtLimit(Instant now) const { return window_.GetInFlightCost() >= limit_.GetMaxCost(now); }
-  bool ShouldSplitTransfers() const {
-    return splits_transfers_ && limit_.HasCommits(runtime_.clock.Now());
-  }
   void QueuePacedOperations();
   bool CanStartOperation();
   void ScheduleDispatch();

@@ -38,7 +38,7 @@ class DiskMonitor::TrackedFile final : public File {
 
   Task<Status> Write(uint64_t offset, std::vector<Buffer> buffers, Durability durability) override {
     Task<Status> write = file_->Write(offset, std::move(buffers), durability);
-    if (!IsLogWrite(durability)) return write;
+    if (!IsDurable(durability)) return write;
     return VerifyAfter(std::move(write), link_, /*checks_size=*/true);
   }
 

@@ -90,7 +90,7 @@ class EmulatedFile final : public UringFile {
       delay += latency_.bulk_write;
     }
     const bool allocates = transfer->durability == Durability::kUnsynced;
-    const bool is_locked = allocating_write_count_ > 0 || HasLockingOperations();
+    const bool is_locked = allocating_write_count_ > 0 || HasRingOperations();
     const bool may_block = allocates || (!transfer->IsRead() && is_locked);
     if (is_on_tmpfs_ && (may_block || GetLoop().IsSaturated())) {
       if (allocates) ++allocating_write_count_;
@@ -115,7 +115,7 @@ class EmulatedFile final : public UringFile {
 
   void ContinueTransfer(std::unique_ptr<Transfer> transfer) override {
     // A worker thread of the ring may hold the file's lock for long.
-    if (!is_on_tmpfs_ || (!transfer->IsRead() && HasLockingOperations())) {
+    if (!is_on_tmpfs_ || (!transfer->IsRead() && HasRingOperations())) {
       return UringFile::ContinueTransfer(std::move(transfer));
     }
     const bool is_foreground = IsForeground(*transfer);

@@ -58,8 +58,8 @@ Task<> SpaceReserve::AddParts() {
 }
 
 bool SpaceReserve::ReleasePart(Durability durability) {
-  const bool is_allowed = IsLogWrite(durability) || (durability == Durability::kUnsyncedMetadata &&
-                                                     is_btrfs_ && parts_.size() > kPartCount / 2);
+  const bool is_allowed = IsDurable(durability) || (durability == Durability::kUnsyncedMetadata &&
+                                                    is_btrfs_ && parts_.size() > kPartCount / 2);
   if (!is_allowed || parts_.empty()) return false;
   parts_.pop_back();
   is_in_use_ = true;
@@ -68,7 +68,7 @@ bool SpaceReserve::ReleasePart(Durability durability) {
 }
 
 bool SpaceReserve::RefusesWrite(Durability durability) const {
-  return is_in_use_ && !IsLogWrite(durability) && durability != Durability::kUnsyncedMetadata;
+  return is_in_use_ && !IsDurable(durability) && durability != Durability::kUnsyncedMetadata;
 }
 
 }  // namespace cleat

@@ -37,14 +37,14 @@ class SubmissionPolicy {
 
   // Returns whether the transfer starts on the loop's thread. `file_completion_time` is when the
   // last transfer of its file completed.
-  bool StartTransfer(Instant now, bool is_log_write, Instant file_completion_time) {
+  bool StartTransfer(Instant now, bool is_durable_write, Instant file_completion_time) {
     if (in_flight_count_++ == 0) progress_time_ = now;
     if (in_flight_count_ > kMaxDirectDepth || progress_time_ < now - kMaxCompletionGap)
       return false;
     if (transfers_ != NonBlockingTransfers::kDurableWrites) {
       return transfers_ == NonBlockingTransfers::kAll && completion_time_ >= now - kMaxIdleTime;
     }
-    return is_log_write && file_completion_time >= now - kMaxIdleTime;
+    return is_durable_write && file_completion_time >= now - kMaxIdleTime;
   }
 
   void FinishTransfer(Instant now) {

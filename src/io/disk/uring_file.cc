@@ -82,7 +82,7 @@ Task<Status> UringFile::FillAndWrite(uint64_t offset, Buffer buffer, Durability 
 
 Task<Status> UringFile::RunWrite(uint64_t offset, Buffers buffers, Durability durability,
                                  BufferProcessor fill) {
-  if (reserve_ && IsLogWrite(durability)) reserve_->Refill();
+  if (reserve_ && IsDurable(durability)) reserve_->Refill();
   if (reserve_ && reserve_->RefusesWrite(durability)) {
     reserve_->Refill();
     if (fill) fill(buffers.front());
@@ -95,7 +95,7 @@ Task<Status> UringFile::RunWrite(uint64_t offset, Buffers buffers, Durability du
 }
 
 Task<Status> UringFile::Sync() {
-  return RunOperation("sync", /*locks_file=*/false, [fd = fd_.get()](io_uring_sqe* entry) {
+  return RunOperation("sync", [fd = fd_.get()](io_uring_sqe* entry) {
     io_uring_prep_fsync(entry, fd, IORING_FSYNC_DATASYNC);
   });
 }
@@ -119,27 +119,25 @@ Task<Result<uint64_t>> UringFile::GetSize() {
 Task<Status> UringFile::RunFallocate(const char* verb, int mode, ByteRange range) {
   CheckAligned(range);
   if (range.empty()) return MakeCompletedTask(Status());
-  return RunOperation(verb, /*locks_file=*/true,
-                      [fd = fd_.get(), mode, range](io_uring_sqe* entry) {
-                        io_uring_prep_fallocate(entry, fd, mode, static_cast<off_t>(range.offset),
-                                                static_cast<off_t>(range.length));
-                      });
+  return RunOperation(verb, [fd = fd_.get(), mode, range](io_uring_sqe* entry) {
+    io_uring_prep_fallocate(entry, fd, mode, static_cast<off_t>(range.offset),
+                            static_cast<off_t>(range.length));
+  });
 }
 
-Task<Status> UringFile::RunOperation(const char* verb, bool locks_file,
-                                     std::function<void(io_uring_sqe*)> prepare) {
+Task<Status> UringFile::RunOperation(const char* verb, std::function<void(io_uring_sqe*)> prepare) {
   const Promise<Status> promise;
-  StartOperation({verb, locks_file, std::move(prepare), promise});
+  StartOperation({verb, std::move(prepare), promise});
   return promise.GetTask();
 }
 
 void UringFile::SubmitOperation(Operation operation) {
-  if (operation.locks_file) ++locking_operation_count_;
+  ++ring_operation_count_;
   const auto prepare = operation.prepare;
   loop_.SubmitToWorker(
       std::cref(prepare),
       [self = shared_from_this(), operation = std::move(operation)](int32_t result, uint32_t) {
-        if (operation.locks_file) --self->locking_operation_count_;
+        --self->ring_operation_count_;
         if (result == -EINTR) return self->SubmitOperation(operation);
         if (result == -ECANCELED) {  // io_uring could not start a worker thread.
           self->loop_.Schedule(kSharedRetryDelay,
@@ -193,9 +191,8 @@ void UringFile::ContinueTransfer(std::unique_ptr<Transfer> transfer) {
   Transfer& state = *transfer;
   state.FillVectors(state.remaining.length);
   const bool is_durable = state.durability && IsDurable(*state.durability);
-  const bool is_log_write = state.durability && IsLogWrite(*state.durability);
   const bool is_direct =
-      policy_ && policy_->StartTransfer(loop_.Now(), is_log_write, completion_time_);
+      policy_ && policy_->StartTransfer(loop_.Now(), is_durable, completion_time_);
   loop_.Submit(
       [&](io_uring_sqe* entry) {
         const auto prepare = state.IsRead() ? io_uring_prep_readv2 : io_uring_prep_writev2;

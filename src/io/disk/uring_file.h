@@ -71,7 +71,6 @@ class UringFile : public File, public std::enable_shared_from_this<UringFile> {
   // A sync or a fallocate.
   struct Operation {
     const char* verb;
-    bool locks_file;
     std::function<void(io_uring_sqe*)> prepare;
     Promise<Status> promise;
   };
@@ -87,12 +86,11 @@ class UringFile : public File, public std::enable_shared_from_this<UringFile> {
 
   EventLoop& GetLoop() const { return loop_; }
   int GetDescriptor() const { return fd_.get(); }
-  // Whether an Operation that locks the file is in progress.
-  bool HasLockingOperations() const { return locking_operation_count_ > 0; }
+  // Whether an Operation is in progress.
+  bool HasRingOperations() const { return ring_operation_count_ > 0; }
 
  private:
-  Task<Status> RunOperation(const char* verb, bool locks_file,
-                            std::function<void(io_uring_sqe*)> prepare);
+  Task<Status> RunOperation(const char* verb, std::function<void(io_uring_sqe*)> prepare);
   Task<Status> RunFallocate(const char* verb, int mode, ByteRange range);
   Task<Status> RunWrite(uint64_t offset, Buffers buffers, Durability durability,
                         BufferProcessor fill);
@@ -104,7 +102,7 @@ class UringFile : public File, public std::enable_shared_from_this<UringFile> {
   EventLoop& loop_;
   UniqueFd fd_;
   const std::string path_;
-  size_t locking_operation_count_ = 0;
+  size_t ring_operation_count_ = 0;
   Instant completion_time_ = Instant::min();  // Of the last transfer through the ring.
   // These may be null.
   std::shared_ptr<SpaceReserve> reserve_;

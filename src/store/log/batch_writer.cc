@@ -11,8 +11,6 @@ namespace {
 
 // With these, the blocks of one write hold a record of the write's nominal size.
 constexpr uint64_t kFramingBlockCount = 2;
-// Commits would queue behind the flush of each further part. See journal/bulk-beside-commits.md.
-constexpr uint64_t kMaxDurablePartCount = 2;
 constexpr Duration kLatencySampleLifetime = 2s;
 
 }  // namespace
@@ -39,39 +37,11 @@ Task<Status> BatchWriter::WriteAtOnce(BatchEncoding& encoding) {
 
 Task<Status> BatchWriter::WriteInBackground(BatchEncoding& encoding, WorkClass work_class,
                                             Callback<> on_start) {
-  const uint64_t part_bytes = disk_.LimitOperationBytes(kSequentialIoBytes);
-  const bool syncs_once =
-      disk_.IsLimitActive() &&
-      encoding.encoder.CountRemainingBlocks() * kBlockBytes > kMaxDurablePartCount * part_bytes;
-  return syncs_once ? WritePartsAndSync(encoding, work_class, std::move(on_start))
-                    : WriteParts(encoding, work_class, Durability::kDurableBackground,
-                                 std::move(on_start));
-}
-
-Task<Status> BatchWriter::WritePartsAndSync(BatchEncoding& encoding, WorkClass work_class,
-                                            Callback<> on_start) {
-  const uint64_t initial_error_count = error_count_;
-  auto first_attempt = encoding;
-  CLEAT_CO_RETURN_IF_ERROR(co_await WriteParts(first_attempt, work_class, Durability::kUnsyncedLog,
-                                               std::move(on_start)));
-  const auto start_time = write_start_times_.insert(write_start_times_.end(), runtime_.clock.Now());
-  Status status = CountError(co_await file_.Sync());
-  RecordCompletion(start_time);
-  if (error_count_ == initial_error_count || !(status.ok() || ShouldRepeat(status)))
-    co_return status;
-  // The kernel reports a failed write-back only once, possibly to another write of the file.
-  co_return co_await WriteParts(encoding, work_class, Durability::kDurableBackground, nullptr);
-}
-
-Task<Status> BatchWriter::WriteParts(BatchEncoding& encoding, WorkClass work_class,
-                                     Durability durability, Callback<> on_start) {
   BatchEncoder& encoder = encoding.encoder;
   const uint64_t batch_bytes = encoder.CountRemainingBlocks() * kBlockBytes;
   TaskWindow writes;
   while (!encoder.IsDone() && !writes.HasFailed()) {
-    const uint64_t max_bytes = IsDurable(durability)
-                                   ? disk_.LimitOperationBytes(kSequentialIoBytes)
-                                   : disk_.LimitUnsyncedOperationBytes(kSequentialIoBytes);
+    const uint64_t max_bytes = disk_.LimitOperationBytes(kSequentialIoBytes);
     const uint64_t block_count =
         std::min(encoder.CountRemainingBlocks(), max_bytes / kBlockBytes + kFramingBlockCount);
     const auto queue_time =
@@ -79,8 +49,7 @@ Task<Status> BatchWriter::WriteParts(BatchEncoding& encoding, WorkClass work_cla
     DiskScheduler::Permit permit =
         co_await disk_.Acquire({work_class}, block_count * kBlockBytes, batch_bytes);
     const Buffer blocks = encoder.AllocateBlocks(block_count);
-    writes.Add(
-        disk_.Track(std::move(permit), EncodeAndWrite(encoding, blocks, durability, queue_time)));
+    writes.Add(disk_.Track(std::move(permit), EncodeAndWrite(encoding, blocks, queue_time)));
     encoder.SkipBlocks(blocks);
     if (on_start) std::exchange(on_start, nullptr)();
   }
@@ -88,13 +57,13 @@ Task<Status> BatchWriter::WriteParts(BatchEncoding& encoding, WorkClass work_cla
 }
 
 Task<Status> BatchWriter::EncodeAndWrite(BatchEncoding encoding, Buffer blocks,
-                                         Durability durability, TimeList::iterator queue_time) {
+                                         TimeList::iterator queue_time) {
   const uint64_t position = encoding.encoder.GetPosition();
   co_await runtime_.executor.RunBulkWork(
       blocks.size(),
       [encoding = std::move(encoding), blocks]() mutable { encoding.FillBlocks(blocks); });
   write_queue_times_.erase(queue_time);
-  co_return co_await WriteBlocks(position, std::move(blocks), durability);
+  co_return co_await WriteBlocks(position, std::move(blocks), Durability::kDurableBackground);
 }
 
 Task<Status> BatchWriter::WriteBlocks(uint64_t position, Buffer blocks, Durability durability,
@@ -102,15 +71,10 @@ Task<Status> BatchWriter::WriteBlocks(uint64_t position, Buffer blocks, Durabili
   const auto start_time = write_start_times_.insert(write_start_times_.end(), runtime_.clock.Now());
   written_bytes_ += blocks.size();
   Status status = co_await file_.Write(position, blocks, durability, std::move(fill));
-  while (ShouldRepeat(CountError(status))) {
+  while (ShouldRepeat(status)) {
     co_await Sleep(runtime_.clock, kSharedRetryDelay);
     status = co_await file_.Write(position, blocks, durability);
   }
-  RecordCompletion(start_time);
-  co_return status;
-}
-
-void BatchWriter::RecordCompletion(TimeList::iterator start_time) {
   const Instant now = runtime_.clock.Now();
   // Weighs a sample by the time that it stands for, so that the average spans about a second.
   const double weight =
@@ -120,19 +84,15 @@ void BatchWriter::RecordCompletion(TimeList::iterator start_time) {
   average_latency_ += std::chrono::round<Duration>(change);
   last_completion_time_ = now;
   write_start_times_.erase(start_time);
+  co_return status;
 }
 
 Task<Status> BatchWriter::WriteSuperblock(Superblock superblock) {
   Status status;
-  while (ShouldRepeat(status = CountError(co_await file_.WriteSuperblock(superblock)))) {
+  while (ShouldRepeat(status = co_await file_.WriteSuperblock(superblock))) {
     co_await Sleep(runtime_.clock, kSharedRetryDelay);
   }
   co_return status;
-}
-
-Status BatchWriter::CountError(Status status) {
-  if (!status.ok()) ++error_count_;
-  return status;
 }
 
 bool BatchWriter::ShouldRepeat(const Status& status) const {

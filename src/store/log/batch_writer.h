@@ -20,7 +20,7 @@ struct BatchEncoding : FreeListAllocated {
   absl::InlinedVector<std::shared_ptr<LogEntry>, 4> unhashed_entries;
 };
 
-// Encodes and writes the batches of a log, and measures their latency. Each batch is durable on
+// Encodes and writes the batches of a log, and measures their latency. Each write is durable on
 // completion. Not thread-safe.
 class BatchWriter {
  public:
@@ -46,17 +46,9 @@ class BatchWriter {
  private:
   using TimeList = std::list<Instant, FreeListAllocator<Instant>>;  // Oldest first.
 
-  Task<Status> WritePartsAndSync(BatchEncoding& encoding, WorkClass work_class,
-                                 Callback<> on_start);
-  Task<Status> WriteParts(BatchEncoding& encoding, WorkClass work_class, Durability durability,
-                          Callback<> on_start);
-  Task<Status> EncodeAndWrite(BatchEncoding encoding, Buffer blocks, Durability durability,
-                              TimeList::iterator queue_time);
+  Task<Status> EncodeAndWrite(BatchEncoding encoding, Buffer blocks, TimeList::iterator queue_time);
   Task<Status> WriteBlocks(uint64_t position, Buffer blocks, Durability durability,
                            BufferProcessor fill = nullptr);
-  void RecordCompletion(TimeList::iterator start_time);
-  // Returns `status`.
-  Status CountError(Status status);
   // A copy-on-write file system may lack space for an overwrite.
   bool ShouldRepeat(const Status& status) const;
   Duration GetOldestWriteAge(Instant now) const;
@@ -68,7 +60,6 @@ class BatchWriter {
   TimeList write_start_times_;
   TimeList write_queue_times_;  // Of writes that have not reached the disk.
   uint64_t written_bytes_ = 0;
-  uint64_t error_count_ = 0;  // Of all writes and syncs of the file.
   Duration last_latency_{};
   Duration average_latency_{};
   Instant last_completion_time_;

@@ -117,7 +117,7 @@ ByteRange LogFile::MapUntilWrap(uint64_t position, uint64_t length) const {
 
 Task<Status> LogFile::Write(uint64_t position, Buffer blocks, Durability durability,
                             BufferProcessor fill) {
-  CLEAT_CHECK(IsLogWrite(durability));
+  CLEAT_CHECK(IsDurable(durability));
   const ByteRange first = MapUntilWrap(position, blocks.size());
   if (first.length == blocks.size()) {
     if (!fill) return file_->Write(first.offset, {std::move(blocks)}, durability);

@@ -31,10 +31,9 @@ class LogFile {
   Task<Status> CheckSize();
   // One at a time. GetSuperblock changes once the write is durable.
   Task<Status> WriteSuperblock(Superblock superblock);
-  // Requires IsLogWrite(durability). `fill` may be null; see File::FillAndWrite.
+  // Requires IsDurable(durability). `fill` may be null; see File::FillAndWrite.
   Task<Status> Write(uint64_t position, Buffer blocks, Durability durability = Durability::kDurable,
                      BufferProcessor fill = nullptr);
-  Task<Status> Sync() { return file_->Sync(); }
   Task<Result<Buffer>> Read(uint64_t position, uint64_t length);
   // Verifies and copies `data_range` of a batch's data. Fails with kCorruptData.
   Task<Status> ReadBatchData(uint64_t batch_position, ByteRange data_range, char* output);

@@ -67,7 +67,7 @@ class ChunkView {
 
  private:
   uint64_t GetMaxRunBytes() const {
-    return image_.GetScheduler().LimitUnsyncedOperationBytes(kMaxRunBytes);
+    return image_.GetScheduler().LimitOperationBytes(kMaxRunBytes);
   }
   Task<> WaitForSlice() const;
   // Returns the start of `run`. It is an unchanged hole if its spans will not be mapped.

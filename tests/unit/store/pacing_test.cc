@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/tuning.h"
-#include "scheduling/background_limit.h"
 #include "store/image/block_table.h"
 #include "unit/store/test_store.h"
 
@@ -125,67 +124,6 @@ TEST_F(CommitLatencyTest, UnlimitedBulkWriterIsSlowedBeforeCommits) {
   EXPECT_GT(result.bulk_mib, 900);
   EXPECT_LT(result.commit_latencies[result.commit_latencies.size() * 99 / 100] / 1us, 1000);
   EXPECT_LT(result.max_log_used_bytes, store_.GetOptions().cache_bytes);
-}
-
-// A bulk record that follows commits on a fast disk.
-class SplitRecordTest : public PacingTest {
- protected:
-  SplitRecordTest() {
-    StartReplicas(1);
-    SetDiskLatency(100us);
-    AppendPagesSteadily(300, WorkClass::kForeground);
-    simulation_.RunFor(1ms);
-    store_.GetDrive().SetFilter([this](const DiskOperation& operation) {
-      write_count_ += operation.type == DiskOperationType::kWrite ? 1 : 0;
-      end_offset_ = std::max(end_offset_, operation.range.end());
-      return operation.type == DiskOperationType::kSync;
-    });
-    append_ = replica_->GetRecordLog().Append(MakeWrite(++last_seq_, 0, payload_));
-    simulation_.RunFor(20ms);
-    store_.GetDrive().SetFilter(nullptr);
-  }
-
-  const std::string payload_ = MakeBytes(1, kMiB);
-  uint64_t write_count_ = 0;
-  uint64_t end_offset_ = 0;  // Of the record in the log file.
-  Task<Status> append_;
-};
-
-TEST_F(SplitRecordTest, IsDurableAfterOneSync) {
-  EXPECT_GT(write_count_, kMiB / kBackgroundOperationBytes + 1);
-  EXPECT_EQ(store_.GetDrive().GetHeldOperationCount(), 1);
-  EXPECT_OK(Await(AppendPage(0, WorkClass::kForeground)));
-  ASSERT_FALSE(append_.IsDone());
-  store_.GetDrive().ReleaseHeldOperations();
-  EXPECT_OK(Await(std::move(append_)));
-  replicas_.clear();
-  Restart();
-  EXPECT_TRUE(Read({0, kMiB}) == payload_);
-}
-
-TEST_F(SplitRecordTest, FailsWithItsSync) {
-  store_.GetDrive().GetOptions().sync_error_probability = 1;
-  store_.GetDrive().ReleaseHeldOperations();
-  EXPECT_EQ(Await(std::move(append_)).code(), StatusCode::kIoError);
-}
-
-TEST_F(SplitRecordTest, IsWrittenAgainAfterErrorOfAnotherWrite) {
-  SimulatedDrive& drive = store_.GetDrive();
-  const DriveOptions options = drive.GetOptions();
-  FileContents& log_file = *drive.FindFile(GetLogFileName(0));
-  log_file.PunchHole({end_offset_, kBlockBytes});  // The next write needs space, as on btrfs.
-  drive.GetOptions().capacity_bytes = drive.GetUsedBytes();
-  Task<Status> commit = AppendPage(0, WorkClass::kForeground);
-  simulation_.RunFor(1ms);
-  drive.GetOptions() = options;
-  // The kernel has reported the loss of the unsynced blocks to that commit.
-  log_file.TearUnsyncedChanges(simulation_.GetRandom());
-  drive.ReleaseHeldOperations();
-  EXPECT_OK(Await(std::move(append_)));
-  EXPECT_OK(Await(std::move(commit)));
-  replicas_.clear();
-  Restart();
-  EXPECT_TRUE(Read({0, kMiB}) == payload_);
 }
 
 TEST_F(PacingTest, ForegroundWritesKeepUpOnSlowDisk) {
