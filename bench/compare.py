@@ -16,6 +16,7 @@ from contextlib import AbstractContextManager, ExitStack
 from operator import methodcaller
 from pathlib import Path
 
+from suite.bare_writer import compute_p99, run_bare_writer
 from suite.cleat_system import CleatSystem
 from suite.costs import enable_call_counting
 from suite.model import (DISK, MEMORY, REFERENCE, Cost, Interface, Load, RunResult, RunSettings,
@@ -62,14 +63,24 @@ def format_result(result: RunResult) -> str:
                      f"({format_number(median_ms)})")
     if "reads" in result.classes:
         parts.append(f"reads {format_number(result.classes['reads'].p99_ms)}")
-    request_rate = result.classes.get("writes", first).requests_per_second
+    requests = result.classes.get("writes", first)
+    request_rate = requests.requests_per_second
     parts.append(f"late {format_number(result.lateness_p99_ms or 0)} {request_rate:.0f}/s "
-                 f"cores {result.server_cores:.1f}"
+                 f"{requests.mib_per_second:.0f} MiB/s cores {result.server_cores:.2f}"
                  f"+{result.client_costs.get(Cost.CPU_SECONDS, 0):.1f}")
     parts += [f"{cost.value} {rate / request_rate:.1f}"
               f"+{result.client_costs[cost] / request_rate:.1f}"
               for cost, rate in result.server_costs.items() if cost is not Cost.CPU_SECONDS]
     return " ".join(parts)
+
+
+def measure_load(system: System, load: Load, directory: Path) -> str:
+    if not load.profile.uses_disk:
+        return format_result(system.run_load(load))
+    with run_bare_writer(directory / "bare-writer") as latencies_ms:
+        result = system.run_load(load)
+    return (f"{format_result(result)} bare {format_number(compute_p99(latencies_ms))}"
+            f"/{format_number(max(latencies_ms))}")
 
 
 def list_launchers(arguments: argparse.Namespace,
@@ -105,10 +116,10 @@ def main() -> None:
         list(executor.map(methodcaller("prepare_volumes", loads[0]), systems))
         time.sleep(arguments.settle_s)
         print("ms: p50/p99/p99.9/max; then the p99 of small writes (median of 250 ms intervals), "
-              "of reads, and of the generator's lateness")
+              "of reads, and of the generator's lateness; on a disk, a bare writer's p99/max")
         for load in loads:
             for system in systems * arguments.repeats:
-                print(f"{system.name}: {format_result(system.run_load(load))}", flush=True)
+                print(f"{system.name}: {measure_load(system, load, directory)}", flush=True)
         list(executor.map(methodcaller("release_volumes"), systems))
 
 
