@@ -43,6 +43,7 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [disk-scheduler](disk-scheduler.md) | Why all background I/O shares one queue |
 | [background-limit](background-limit.md) | How the latency of commits bounds background I/O |
 | [bulk-beside-commits](bulk-beside-commits.md) | Where a commit's time goes on a disk, and one flush for a bulk record (not adopted) |
+| [disk-stalls](disk-stalls.md) | A suspected regression on the disk, traced to the device |
 | [bulk-write-once](bulk-write-once.md) | Why bulk data is still written twice |
 | [disk-submission](disk-submission.md) | How disk I/O is submitted to io_uring |
 | [disk-faults](disk-faults.md) | How faults are found that no write reveals |

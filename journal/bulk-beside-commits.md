@@ -4,8 +4,8 @@
 In a prototype, the first gave an unlimited bulk writer 30% more bandwidth, and both together took T21's p99 from 1.5 to 1.0 ms. The database mix gained nothing certain.
 
 The full implementation passed the store's unit tests, but failed seed 50 of the load sweep, a failover on saturated disks. Afterwards, the cluster reached 0.61 of its capacity (at least 0.7), with a
-light volume's p99 at 182 ms (at most 87). With parts of 128 KiB, the p99 was 132 ms; with the whole change disabled, the seed passed. Keeping 128 KiB for durable writes and for overdue checkpoints did not help. The cause is unknown.
-The code is not in the history. It must write a batch again if any other write of the log fails before its sync ends, since the kernel reports a failed write-back only once.
+light volume's p99 at 182 ms (at most 87). With parts of 128 KiB, the p99 was 132 ms; with the whole change disabled, the seed passed. Keeping 128 KiB for durable writes and for overdue checkpoints did not help. [The cause is K24](#why-seed-50-fails), which is not fixed.
+The commits "Flush a split bulk record once" and "Remove the single flush for bulk records" have the code. It must write a batch again if any other write of the log fails before its sync ends, since the kernel reports a failed write-back only once.
 
 ## Problem
 
@@ -79,6 +79,21 @@ At 200/s, in series A:
 | 100 ms | 553 / 1,801 (1,302) | 3.0 |
 
 Each p99 there rests on seven samples, and the last variant's spin inflates the others' cores. The default stays.
+
+## Why seed 50 fails
+
+The change only gives that seed another execution. Seeds 50 + 180 × k have the same case: a failover beside volumes that saturate the disks. For k from 0 to 11, eight fail at 3377a1e7, and six with the change.
+So seed 50 passes by chance, and any change of timing can make it fail.
+
+A trace of the three disks and logs in the failing run showed this:
+
+1. Before the fault, each log holds about 32 MiB, which is the size of the cache, and no record is read back.
+2. While the restarted node catches up, records are retained for it. Retention postpones their checkpoint on the other two replicas, whose logs reach 80 to 100 MiB. Reading records back then takes up to half of a disk's time.
+3. The busiest node falls behind, with up to 29 MiB waiting for its log. The logs stay at that level, even after the cluster is reported as healthy.
+4. One second later, its log writes got 30 ms of the disk in 500 ms, and checkpoints and log reads the rest. It released three epochs, as if its disk had stalled.
+
+The fix would be to checkpoint a retained record while it is cached, and keep it in the log afterwards. The store drops every record at or below its checkpoint, so that needs a new
+state for records. It was not built.
 
 ## Wrong guesses
 

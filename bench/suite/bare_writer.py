@@ -1,4 +1,4 @@
-"""Measures a disk beside a load, to tell the device's stalls from those of the system under test."""
+"""Measures a disk beside a load, to separate its own stalls from those of the system."""
 
 import mmap
 import os

@@ -16,6 +16,6 @@
 **Cost.** A worker's wake-up for each operation: [20 to 60 us](../disk-submission.md) on an idle machine. With a load average of 150 on 32 cores, the commit p50 of the database mix on a disk
 was 6.0, 2.0 and 1.4 ms, against 4.6, 1.0 and 1.2 before. On tmpfs it was 0.33, 0.39 and 0.66 ms, against 0.59, 0.43 and 0.63.
 
-**Still open.** The original stalls have not recurred, so nothing shows that this was their cause. A disk that holds a quorum of replicas still stalls commits for as long as it stalls.
+**Closed without proof of the first cause.** The original stalls have not recurred in any later benchmark. That virtual disk also [stalls by itself](../disk-stalls.md), and a bare writer with it. A disk that holds a quorum of replicas still stalls commits for as long as it stalls.
 
 **Tests.** `test_held_journal_blocks_event_loop`. The benchmark suite's "slowest commit" of T3 looks for the original stalls.
