@@ -55,7 +55,10 @@ struct AppendMessage {
 
 // The payload of kStart and kProbe. Earlier releases send a prefix of it, or nothing.
 struct FloorTerms {
-  Seq complete_seq = 0;       // As in AppendMessage.
+  union {
+    Seq complete_seq = 0;  // In kProbe. As in AppendMessage.
+    Epoch complete_epoch;  // In kStart. That of the primary's complete prefix, or zero (P1).
+  };
   Floor offer;                // The write quorum waits for the recipient: it may take this floor.
   uint64_t allows_floor = 0;  // The recipient may start the epoch with a floor.
   // As `offer`, unless a record of the recipient overlaps the primary's damage. Those ranges

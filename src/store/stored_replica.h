@@ -24,7 +24,7 @@ class StoredReplica {
   virtual const ReplicaState& GetState() const = 0;
   virtual const ReplicaHints& GetHints() const = 0;
   // They are durable once a later Start is, and otherwise in the background: after a change of
-  // `scrub_time`, a `complete_prefix` that follows none, or some megabytes of records.
+  // `scrub_time`, the first `complete_prefix` of an epoch, or some megabytes of records.
   virtual void SetHints(const ReplicaHints& hints) = 0;
 
   virtual RecordLog& GetRecordLog() = 0;

@@ -92,7 +92,7 @@ void Follower::HandleStart(const std::shared_ptr<Channel>& channel,
   const FloorTerms terms = DecodeFloorTerms(message.payload);
   if (log.IsValid() && !replica_.IsFollowing(epoch_) &&
       !ConsiderFloor(SelectOffer(replica_, message.payload)) && !sync_task_.IsRunning()) {
-    sync_task_ = StartEpoch(std::move(log), terms.allows_floor != 0);
+    sync_task_ = StartEpoch(std::move(log), terms);
   }
   SendStatus(*channel, 0);
 }
@@ -298,10 +298,14 @@ Task<> Follower::RaiseFloor(Floor floor) {
   SendStatus(*primary_channel_, 0);
 }
 
-Task<> Follower::StartEpoch(MergedLog log, bool allows_floor) {
-  // The new log may be that of a forced recovery, which reuses seq values.
-  replica_.ForgetCompletePrefix();
-  const Status status = co_await sync_.StartEpoch(std::move(log), {.allows_floor = allows_floor});
+Task<> Follower::StartEpoch(MergedLog log, FloorTerms terms) {
+  // P1. The primary knows that no epoch since `complete_epoch` has reused seq values or changed the
+  // members. Without its prefix, this replica would have no floor to offer as the next primary.
+  if (terms.complete_epoch == 0 || replica_.GetState().started_epoch < terms.complete_epoch) {
+    replica_.ForgetCompletePrefix();
+  }
+  const Status status =
+      co_await sync_.StartEpoch(std::move(log), {.allows_floor = terms.allows_floor != 0});
   SendStatus(*primary_channel_, 0);
   if (status.ok()) co_return replica_.ResetSyncTimeouts();
   spdlog::debug("chunk {}: starting epoch {} failed: {}", replica_.GetChunk(), epoch_, status);

@@ -54,7 +54,7 @@ class Follower {
   // Returns whether a floor is being raised, which excludes `sync_task_`.
   bool ConsiderFloor(Floor offer);
   Task<> RaiseFloor(Floor floor);
-  Task<> StartEpoch(MergedLog log, bool allows_floor);
+  Task<> StartEpoch(MergedLog log, FloorTerms terms);
   Task<> CatchUp();
   void SetPrimary(const std::shared_ptr<Channel>& channel, ReplicaId primary_id, bool is_urgent);
   void SendStatus(Channel& channel, Seq durable_seq);

@@ -455,6 +455,7 @@ FloorTerms Primary::MakeFloorTerms(const FollowerLink& link, Floor offer) const 
 }
 
 void Primary::SendStart(const FollowerLink& link, FloorTerms terms, Instant now) {
+  terms.complete_epoch = replica_.GetCompletePrefix().epoch;
   SendNotification(
       *link.GetChannel(Lane::kRepair), kStart,
       {.body = {link.GetAddress(), replica_.GetId(), log_->merged_epoch, log_->checkpoint_seq,

@@ -74,9 +74,12 @@ void ReplicaMetadataWriter::SetHints(const ReplicaHints& hints) {
   // After a restart, a lagging member fetches the records above the stored `complete_prefix`.
   constexpr uint64_t kSaveIntervalBytes = 8 * kMiB;
   const ReplicaHints previous = std::exchange(next_.hints, hints);
-  // A later epoch's start may have stored zero, and an idle chunk logs no further metadata.
-  if ((previous.complete_prefix.seq == 0 && hints.complete_prefix.seq != 0 &&
-       hints.complete_prefix.epoch > 1) ||
+  // A later epoch's start has stored zero or an older value, which may be below a copied
+  // checkpoint, and an idle chunk logs no further metadata.
+  const Floor prefix = hints.complete_prefix;
+  const bool is_first_of_epoch =
+      previous.complete_prefix.seq == 0 || previous.complete_prefix.epoch != prefix.epoch;
+  if ((is_first_of_epoch && prefix.seq != 0 && prefix.epoch > 1) ||
       (previous.scrub_time != 0 && previous.scrub_time != hints.scrub_time) ||
       bytes_since_save_ >= kSaveIntervalBytes) {
     std::ignore = SaveNext(/*is_requested=*/false);

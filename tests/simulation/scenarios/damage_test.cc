@@ -829,12 +829,16 @@ class StaleSectorTest : public DamageTest, public testing::WithParamInterface<bo
  protected:
   static constexpr size_t kIntactCell = kTablePageSpanBytes / kCellBytes;
 
-  // Leaves all three nodes stopped.
-  void LoseTableWrite() {
+  void StartBesideLaggingMember() {
     StartWithWriter(MakeSmallLogOptions(), kIntactCell + 1);
     GetParam() ? WriteCells() : FillLogs(kIntactCell);
     second_backup_->machine.LosePower();
     FillLogs();
+  }
+
+  // Leaves all three nodes stopped.
+  void LoseTableWrite() {
+    StartBesideLaggingMember();
     WriteAndRollBackTablePage();
     first_backup_->machine.LosePower();
   }
@@ -844,6 +848,10 @@ class StaleSectorTest : public DamageTest, public testing::WithParamInterface<bo
     const std::string old_page = ReadTablePage(*primary_);
     ASSERT_TRUE(IsOk(WriteCell(kDamagedCell)));
     FillLogs(kIntactCell);
+    RollBackTablePage(old_page);
+  }
+
+  void RollBackTablePage(const std::string& old_page) {
     primary_->machine.LosePower();
     primary_->machine.GetDrive()
         .FindFile(FindImageName(*primary_))
@@ -908,6 +916,24 @@ TEST_P(StaleSectorTest, OtherBlocksServeUntilAbsentMemberRepairsAll) {
   ASSERT_NO_FATAL_FAILURE(CheckOtherBlocksServe(StatusCode::kTimeout));
   StartNodes({first_backup_});
   CheckRepair();
+}
+
+// K600. The old primary starts its successor's epoch, and exits before a probe of that epoch.
+TEST_P(StaleSectorTest, OtherBlocksServeAfterHandoverToTheLostMember) {
+  StartBesideLaggingMember();
+  const std::string old_page = ReadTablePage(*primary_);
+  ASSERT_TRUE(IsOk(WriteCell(kDamagedCell)));
+  FillLogs(kIntactCell);
+  cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& message) {
+    return MatchMessage(message, kProbe) ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  cluster->StopNodeGracefully(*primary_);
+  ASSERT_TRUE(cluster->RunUntil([&] { return !primary_->IsRunning(); }, 60s));
+  cluster->SetMessageFilter(nullptr);
+  RollBackTablePage(old_page);
+  WipeNode(*first_backup_);
+  StartNodes({primary_, first_backup_, second_backup_});
+  CheckOtherBlocksServe(StatusCode::kCorruptData);
 }
 
 TEST_P(StaleSectorTest, OverwriteLetsTheLostMemberBeRebuilt) {

@@ -30,7 +30,38 @@ class FloorRulesTest : public ScriptedShardTest {
                              Buffer::CopyFrom(ViewBytes(terms))});
     RunUntilQuiet();
   }
+
+  // The shard learns a complete prefix in epoch 1, and then starts epoch 3. Returns whether it has
+  // kept that prefix, whose epoch a seal reply reports for a checkpoint within it.
+  bool KeepsCompletePrefix(Epoch primary_complete_epoch) {
+    StartBackup(/*last_seq=*/2);
+    first_peer.Send(kProbe, {{.address = MakeAddress(1), .primary_id = first_peer.GetId()},
+                             Buffer::CopyFrom(ViewBytes(FloorTerms{.complete_seq = 2}))});
+    RunUntilQuiet();
+    const FloorTerms terms{.complete_epoch = primary_complete_epoch};
+    first_peer.Send(kStart,
+                    {{MakeAddress(3), first_peer.GetId(), /*merged_epoch=*/2, 0, /*last_seq=*/2},
+                     Buffer::CopyFrom(ViewBytes(terms)),
+                     EncodeRuns({{1, 2, 1}})});
+    RunUntilQuiet();
+    SendProbe(3, {.stable_seq = 2});
+    EXPECT_EQ(ForceCheckpoint(3), 2);
+    const auto reply = simulation.RunUntilDone(first_peer.Call(kSeal, {MakeAddress(4)}));
+    return reply->body.stable_epoch == 1;
+  }
 };
+
+TEST_F(FloorRulesTest, StartKeepsCompletePrefixIfThePrimaryHasKeptItsOwn) {
+  EXPECT_TRUE(KeepsCompletePrefix(/*primary_complete_epoch=*/1));
+}
+
+TEST_F(FloorRulesTest, StartForgetsCompletePrefixIfThePrimaryHasNone) {
+  EXPECT_FALSE(KeepsCompletePrefix(/*primary_complete_epoch=*/0));
+}
+
+TEST_F(FloorRulesTest, StartForgetsCompletePrefixAfterAMissedEpoch) {
+  EXPECT_FALSE(KeepsCompletePrefix(/*primary_complete_epoch=*/2));
+}
 
 TEST_F(FloorRulesTest, SealReplyReportsFloorAsCheckpoint) {
   StartBackup(/*last_seq=*/1);
