@@ -27,6 +27,7 @@ class Chunk:
     epoch: int
     primary: str  # Empty if it has none.
     replicas: tuple[str, ...]
+    in_sync: tuple[str, ...]
 
     @property
     def backups(self) -> list[str]:
@@ -59,6 +60,10 @@ class Cluster:
             self._processes[name] = subprocess.Popen(
                 [*self.network.get_command_prefix(name), *command], stdin=subprocess.DEVNULL,
                 stdout=log, stderr=log, env=os.environ | environment)
+
+    def count_ready_processes(self, name: str) -> int:
+        """Of a chunkserver, these are the processes that have registered."""
+        return (self.log_directory / f"{name}.log").read_bytes().count(b" info ready\n")
 
     def get_process_id(self, name: str) -> int:
         return self._processes[name].pid
@@ -129,7 +134,7 @@ class Cluster:
     def list_chunks(self, *volumes: str) -> list[Chunk]:
         """Omits a volume for which no controller answered."""
         return [Chunk(volume, chunk["index"], chunk["epoch"], chunk["primary"] or "",
-                      tuple(chunk["replicas"]))
+                      tuple(chunk["replicas"]), tuple(chunk["in_sync"]))
                 for volume in volumes
                 for chunk in self.query("volume", "info", volume).get("chunks", [])]
 

@@ -1,6 +1,7 @@
 """Decides whether a set of faults leaves what docs/guarantees.md requires for progress."""
 
 import itertools
+import threading
 from dataclasses import dataclass
 from typing import Iterable
 
@@ -22,6 +23,42 @@ class Connectivity:
 
     def reaches_any(self, name: str, targets: Iterable[str]) -> bool:
         return any(self.are_connected(name, target) for target in targets)
+
+
+class CatchUpObserver:
+    """Finds out when restarted chunkservers have caught up. It queries in the background, because
+    a query blocks while no controller leads, and would delay the next fault."""
+
+    def __init__(self, cluster: Cluster, chunks: list[Chunk]) -> None:
+        self._cluster = cluster
+        self._chunks = chunks
+        self._catch_ups: dict[str, threading.Event] = {}
+        self._stopping = threading.Event()
+
+    def expect_restart(self, name: str) -> None:
+        """Call while the node is stopped."""
+        if any(name in chunk.replicas for chunk in self._chunks):
+            self._catch_ups[name] = threading.Event()
+            threading.Thread(target=self._wait_for_catch_up, daemon=True, args=(
+                name, self._cluster.count_ready_processes(name), self._catch_ups[name])).start()
+
+    def list_unconfirmed_names(self) -> set[str]:
+        return {name for name, catch_up in self._catch_ups.items() if not catch_up.is_set()}
+
+    def stop(self) -> None:
+        self._stopping.set()
+
+    def _wait_for_catch_up(self, name: str, ready_count: int, catch_up: threading.Event) -> None:
+        volumes = {chunk.volume for chunk in self._chunks}
+        while not self._stopping.wait(0.1):
+            # Until the new process has registered, the controller describes its predecessor.
+            if self._cluster.count_ready_processes(name) == ready_count:
+                continue
+            chunks = self._cluster.list_chunks(*volumes)
+            if len(chunks) == len(self._chunks) and all(
+                    name in chunk.in_sync for chunk in chunks if name in chunk.replicas):
+                catch_up.set()
+                return
 
 
 def has_quorum(cluster: Cluster, chunks: list[Chunk], cut_links: Iterable[Link],

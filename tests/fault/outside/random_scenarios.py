@@ -9,7 +9,7 @@ from outside.load import SITES
 from outside.nemesis import Nemesis
 from outside.network import Link, list_links_between
 from outside.network_scenarios import pick_direction
-from outside.quorum import has_quorum
+from outside.quorum import CatchUpObserver, has_quorum
 from outside.scenario import register_scenario
 
 
@@ -28,7 +28,7 @@ class RandomFaults:
         self._likely_names = [*nemesis.cluster.nodes, *nemesis.pick_chunk().replicas * 3]
         self._chunks = nemesis.list_chunks()
         self._outage: contextlib.ExitStack | None = None
-        self._restarted_names: set[str] = set()
+        self._catch_ups = CatchUpObserver(nemesis.cluster, self._chunks)
         self.active: dict[str, Fault] = {}
 
     def draw_fault(self) -> tuple[str, Fault]:
@@ -47,7 +47,7 @@ class RandomFaults:
     def has_quorum(self, added_faults: Iterable[Fault] = ()) -> bool:
         return has_quorum(self._nemesis.cluster, self._chunks, itertools.chain(
             *(fault.cut_links for fault in (*self.active.values(), *added_faults))),
-            self._restarted_names)
+            self._catch_ups.list_unconfirmed_names())
 
     def begin_fault(self, name: str, fault: Fault) -> None:
         self.active[name] = fault
@@ -58,7 +58,7 @@ class RandomFaults:
 
     def end_fault(self, name: str) -> None:
         if self.active[name].is_crash:
-            self._restarted_names.add(name)
+            self._catch_ups.expect_restart(name)
         self.active.pop(name).context.__exit__(None, None, None)
         if self._outage is not None and self.has_quorum():
             self._outage.close()
@@ -70,6 +70,7 @@ class RandomFaults:
             if self.has_quorum():
                 self._nemesis.wait_for_progress()
             self.end_fault(name)
+        self._catch_ups.stop()
 
 
 @register_scenario(weight=2, needs_namespaces=True)

@@ -76,7 +76,8 @@ class FaultContext {
   bool has_failed_drive = false;
   bool has_failed_reads = false;  // By FailReadsBriefly.
   bool is_failing_reads = false;
-  bool has_fast_clock = false;
+  // On the fast clock of a machine that had them, those errors lasted for kDiskFailureTimeout.
+  bool has_long_read_failure = false;
   bool has_removed_node = false;
   Node* audited_node = nullptr;  // Set by a fault to request AuditImages, which resets it.
   // A restore of the metadata. RepairAll does not cancel it, because it must be finished.

@@ -177,7 +177,6 @@ Task<> DisturbClock(FaultContext& context) {
   }
   const double rate = context.random.DrawChoice({0.0, 0.1, 0.7, 1.5, 5.0});
   spdlog::info("fault: the clock of {} runs at rate {}", node.GetName(), rate);
-  context.has_fast_clock |= rate > 2;
   clock.SetRate(rate);
   co_await context.simulation.Sleep(context.DrawDuration());
   clock.SetRate(1);

@@ -21,12 +21,23 @@ Task<> FailReadsBriefly(FaultContext& context) {
   });
   context.has_failed_reads = true;
   const double probability = random.DrawChoice({0.05, 0.5, 1.0});
+  std::map<const Node*, Instant> start_times;
   for (Node* node : nodes) {
+    start_times[node] = node->machine.GetClock().Now();
     spdlog::info("fault: reads of {} fail with probability {}", node->GetName(), probability);
     node->machine.GetDrive().GetOptions().read_error_probability = probability;
   }
   context.workload.StartBurst();
-  co_await context.simulation.Sleep(random.DrawDuration({10ms, 1500ms}));
+  {
+    // Also if the end of all faults cancels this one.
+    const absl::Cleanup record_duration = [&] {
+      for (Node* node : nodes) {
+        context.has_long_read_failure |= node->machine.GetClock().Now() - start_times.at(node) >=
+                                         kDiskFailureTimeout - kDiskCheckInterval;
+      }
+    };
+    co_await context.simulation.Sleep(random.DrawDuration({10ms, 1500ms}));
+  }
   for (Node* node : nodes) {
     node->machine.GetDrive().GetOptions().read_error_probability = 0;
     // A process that starts meanwhile cannot read its identity file, and exits.

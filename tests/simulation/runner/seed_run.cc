@@ -479,7 +479,7 @@ class SeedRun {
                     "store_could_not_open_image", "store_found_damaged_tail",
                     "merge_lacked_acknowledged_record", "copied_directory_detected"});
     }
-    if (faults_->damage_count == 0 && !(faults_->has_failed_reads && faults_->has_fast_clock)) {
+    if (faults_->damage_count == 0 && !faults_->has_long_read_failure) {
       paths.emplace_back("disk_found_unreadable");
     }
     if (faults_->damage_count == 0 && !faults_->has_failed_reads) {
