@@ -1,2 +1,2 @@
-cleat_add_library(cleat_test_support cleat_rpc cleat_scheduling)
+cleat_add_library(cleat_test_support cleat_rpc cleat_scheduling cleat_store)
 target_include_directories(cleat_test_support PUBLIC ${PROJECT_SOURCE_DIR}/tests)

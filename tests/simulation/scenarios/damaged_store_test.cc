@@ -51,6 +51,35 @@ TEST_F(DamagedStoreTest, RegistrationOfDeadProcessDoesNotExcludeItsSuccessor) {
   CheckContents();
 }
 
+// K361.
+TEST_F(DamagedStoreTest, DISABLED_RegistrationThatArrivesAfterTheResetDoesNotExcludeTheNode) {
+  Node& node = *FindBackups()[0];
+  cluster->KillChunkserver(node);
+  simulation.RunFor(2s);
+  cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& sent) {
+    return MatchMessage(sent, kRegister) ? FilterAction::kHold : FilterAction::kDeliver;
+  });
+  cluster->StartNode(node);
+  SimulatedNetwork& network = simulation.GetNetwork();
+  EXPECT_TRUE(cluster->RunUntil([&] { return network.GetHeldMessageCount() > 0; }, 5s));
+
+  bool is_reset = false;
+  cluster->SetMessageFilter([&](const NetworkPort&, const NetworkPort&, const Message& sent) {
+    const auto response = MatchResponse(sent, kRegister);
+    is_reset |= response && response->body.reset_boot_count() != 0;
+    return FilterAction::kDeliver;
+  });
+  RestartOnDamagedStore(node);
+  EXPECT_TRUE(cluster->RunUntil([&] { return is_reset; }, 10s));
+  cluster->SetMessageFilter(nullptr);
+  node.process->Pause();
+  simulation.RunFor(10ms);
+  network.ReleaseHeldMessages();
+  simulation.RunFor(5s);
+  node.process->Resume();
+  EXPECT_TRUE(cluster->RunUntil([&] { return node.is_ready; }, 30s)) << "the node was not admitted";
+}
+
 // K362
 TEST_F(DamagedStoreTest, ForcedRecoveryNamesNodeThatWasDamagedAfterItsReport) {
   const std::vector<Node*> members = FindMembers();

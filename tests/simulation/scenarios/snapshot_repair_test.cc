@@ -2,6 +2,7 @@
 
 #include "simulation/harness/snapshot_workload.h"
 #include "simulation/scenarios/scenario_test.h"
+#include "support/forged_blocks.h"
 
 namespace cleat {
 namespace {
@@ -38,6 +39,18 @@ TEST_F(SnapshotRepairTest, ScrubRepairsBackup) {
   ASSERT_TRUE(CorruptFrozenBlock(backup));
   simulation.RunFor(15s);
   EXPECT_TRUE(CorruptFrozenBlock(backup));
+}
+
+// K510.
+TEST_F(SnapshotRepairTest, DISABLED_ScrubRepairsBackupThatDiffersWithValidChecksums) {
+  StartWithSnapshots(/*scrub_interval=*/10s);
+  Node& backup = *FindBackups()[0];
+  backup.machine.LosePower();  // Empties the cache of table pages.
+  const std::string other_block(kBlockBytes, 'x');
+  ASSERT_EQ(ForgeImageBlocks(backup.machine.GetDrive(), frozen_block_, other_block), 1);
+  cluster->StartNode(backup);
+  simulation.RunFor(30s);
+  EXPECT_TRUE(CorruptFrozenBlock(backup)) << "the snapshot's replicas still differ";
 }
 
 TEST_F(SnapshotRepairTest, ReadWaitsForRepairOfPrimary) {

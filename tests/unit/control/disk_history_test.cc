@@ -70,6 +70,25 @@ TEST_F(DiskHistoryTest, AllDisksReturnSeveralTimesUnderChangingLeaders) {
   }
 }
 
+// By the return of the third disk, its replica may be rebuilt, partly or wholly, on the empty one.
+TEST_F(DiskHistoryTest, AllDisksReturnOneAtATime) {
+  StartWithVolume(3, 3);
+  for (const Duration interval : {0ms, 300ms, 1500ms, 10'000ms}) {
+    const std::string text = fmt::format("after {} ms", interval / 1ms);
+    ASSERT_TRUE(WriteToEachChunk(text).ok());
+    std::vector<DriveSnapshot> disks(3);
+    ExchangeDisks(disks);
+    for (size_t index = 0; index < disks.size(); ++index) {
+      MountDisk(nodes_[index], disks[index]);
+      simulation_.RunFor(interval);
+    }
+    ASSERT_TRUE(WaitUntil([&] { return GetClusterStatus().live_node_count() == nodes_.size(); }));
+    simulation_.RunFor(5s);
+    ASSERT_TRUE(WaitUntilHealthy());
+    EXPECT_TRUE(EachChunkContains(text));
+  }
+}
+
 TEST_F(DiskHistoryTest, ClusterWithoutVolumesIsReformattedOneNodeAtATime) {
   StartCluster(3, 3);
   simulation_.RunFor(5s);

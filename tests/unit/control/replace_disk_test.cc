@@ -51,6 +51,16 @@ TEST_F(ReplaceDiskTest, RefusedNodeProceedsAfterTheCommand) {
   ExpectHealthyCluster("old");
 }
 
+// K336, which tests/simulation/open_bugs.txt runs as an expected failure.
+TEST_F(ReplaceDiskTest, DISABLED_NodeJoinsBesideOneOfThreeControllers) {
+  StartWithVolume(3, 3);
+  for (const size_t index : {0, 1}) controllers_[index].machine->CrashProcesses();
+  RestartOnDirectory(nodes_[0]);
+  ASSERT_TRUE(RunReplaceDisk(nodes_[0]).ok());
+  EXPECT_TRUE(WaitUntil([&] { return DescribeNode("node0").state() == "up"; }))
+      << "the node waited for a second controller";
+}
+
 TEST_F(ReplaceDiskTest, StaleCopyIsRefusedAndTheDiskReturnsWithoutCommand) {
   StartWithVolume(3, 3);
   const DriveSnapshot stale_copy = nodes_[0].machine->GetDrive().TakeSnapshot();

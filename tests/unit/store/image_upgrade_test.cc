@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "store/store_files.h"
+#include "support/forged_blocks.h"
 #include "unit/store/test_store.h"
 
 namespace cleat {
@@ -116,6 +117,15 @@ TEST_F(ImageUpgradeTest, OutdatedImageOfAnotherMemberIsNotServed) {
   ExpectAllPages("corrupt data");
   RestartWithImage(own_image);
   ExpectUpgradeCompletes("newer");
+}
+
+// K292, which tests/simulation/open_bugs.txt runs as an expected failure.
+TEST_F(ImageUpgradeTest, DISABLED_ImageThatWasReplacedBeforeTheUpgradeIsNotServed) {
+  InstallFixture();
+  const std::string padding(kBlockBytes - 5, '\0');
+  ASSERT_EQ(ForgeImageBlocks(drive_, "first" + padding, "older" + padding), kFixtureOffsets.size());
+  Restart();
+  EXPECT_NE(Read({0, 5}), "older") << "the outdated image was served";
 }
 
 TEST_F(ImageUpgradeTest, PageOfVersion1IsRefusedAfterTheUpgrade) {
