@@ -1,5 +1,7 @@
 #include "replication/record.h"
 
+#include <bit>
+
 #include "base/product_limits.h"
 
 namespace cleat {
@@ -15,6 +17,15 @@ RecordHeader MakeSnapshotMarker(ChunkId chunk, SnapshotId snapshot_id, SnapshotI
           .request_id = deleted.last,
           .completed_below = deleted.first,
           .type = RecordType::kSnapshotMarker,
+          .snapshot_id = snapshot_id};
+}
+
+RecordHeader MakeDescriptionMarker(ChunkId chunk, SnapshotId snapshot_id, SnapshotId described_id,
+                                   SnapshotDescription description) {
+  return {.chunk = chunk,
+          .request_id = std::bit_cast<uint64_t>(description),
+          .completed_below = described_id,
+          .type = RecordType::kSnapshotDescription,
           .snapshot_id = snapshot_id};
 }
 
@@ -48,7 +59,7 @@ std::optional<RecordHeader> ConsumeRecordHeader(std::string_view& bytes) {
 Status ValidateRecordFormat(const Record& record) {
   const RecordHeader& header = record.header;
   const ByteRange range = header.range;
-  if (header.type < RecordType::kWrite || header.type > RecordType::kSnapshotMarker) {
+  if (header.type < RecordType::kWrite || header.type > RecordType::kSnapshotDescription) {
     return {StatusCode::kInvalidArgument, "unknown record type {}",
             static_cast<uint32_t>(header.type)};
   }

@@ -19,7 +19,8 @@ enum class RecordType : uint32_t {
   kDiscard = 2,
   kFence = 3,
   kNoop = 4,
-  kSnapshotMarker = 5
+  kSnapshotMarker = 5,
+  kSnapshotDescription = 6
 };
 
 inline constexpr SnapshotId kMaxSnapshotId = INT64_MAX;
@@ -31,6 +32,14 @@ struct SnapshotIdRange {
 
   bool IsEmpty() const { return last == 0; }
   bool operator==(const SnapshotIdRange&) const = default;
+};
+
+// X11. What a metadata restore needs to list a complete snapshot again.
+struct SnapshotDescription {
+  uint64_t size_bytes : 63 = 0;
+  uint64_t is_import_guard : 1 = 0;
+
+  bool operator==(const SnapshotDescription&) const = default;
 };
 
 // A record's identity is (epoch, seq): records of a chunk with equal identities are equal.
@@ -48,6 +57,8 @@ struct RecordHeader {
   SnapshotId snapshot_id = 0;  // X3. The record is in no snapshot with this ID or a lower one.
 
   uint64_t GetPayloadBytes() const { return type == RecordType::kWrite ? range.length : 0; }
+  // Whether it is no writer's request, and only changes the SnapshotTable.
+  bool IsMarker() const { return type >= RecordType::kSnapshotMarker; }
   SnapshotIdRange GetDeletedSnapshots() const {
     if (type != RecordType::kSnapshotMarker) return {};
     return {completed_below, request_id};
@@ -61,6 +72,9 @@ struct RecordHeader {
 // X2, X9. Raises the chunk's snapshot ID to `snapshot_id`, and deletes the snapshots in `deleted`.
 RecordHeader MakeSnapshotMarker(ChunkId chunk, SnapshotId snapshot_id,
                                 SnapshotIdRange deleted = {});
+// X11. Raises the chunk's snapshot ID to `snapshot_id`, and describes the snapshot `described_id`.
+RecordHeader MakeDescriptionMarker(ChunkId chunk, SnapshotId snapshot_id, SnapshotId described_id,
+                                   SnapshotDescription description);
 
 // Writes `header.GetEncodedBytes()` bytes, and returns their end. A `snapshot_id` of zero is
 // omitted, which gives the encoding of release 0.2.0.

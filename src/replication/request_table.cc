@@ -17,7 +17,7 @@ bool RequestTable::Contains(RequestId request_id) const {
 
 void RequestTable::Apply(const RecordHeader& header) {
   if (header.snapshot_id != 0) snapshots_.Apply(header);
-  if (header.type == RecordType::kNoop || header.type == RecordType::kSnapshotMarker ||
+  if (header.type == RecordType::kNoop || header.IsMarker() ||
       header.writer_epoch < writer_epoch_) {
     return;
   }

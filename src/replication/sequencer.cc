@@ -198,6 +198,8 @@ bool Sequencer::TryAdvance(Request& request) {
     CLEAT_COVER("stale_snapshot_id_refused");
     if (CLEAT_MUTATION("accept_stale_snapshot_id")) {
       request.record.header.snapshot_id = snapshots_.GetLatestId();
+    } else if (request.record.header.snapshot_id < snapshots_.GetImportGuardId()) {
+      result = MakeUnfinishedImportError();
     } else {
       result = MakeStaleSnapshotError(snapshots_.GetLatestId());
     }
@@ -232,8 +234,7 @@ void Sequencer::AppendRecord(Record& record, Waiters&& waiters) {
   RecordHeader& header = record.header;
   header.epoch = epoch_;
   header.seq = commits_.AddRecord(record.payload.size());
-  if (header.snapshot_id != snapshots_.GetLatestId() ||
-      header.type == RecordType::kSnapshotMarker) {
+  if (header.snapshot_id != snapshots_.GetLatestId() || header.IsMarker()) {
     CLEAT_CHECK(header.snapshot_id >= snapshots_.GetLatestId());  // X3
     snapshots_.Apply(header);
     snapshot_change_seq_ = header.seq;
@@ -249,7 +250,7 @@ void Sequencer::Commit(Seq seq) {
   if (entry != uncommitted_.begin()) CLEAT_COVER("commit_out_of_order");
   Uncommitted record = std::move(entry->second);
   uncommitted_.erase(entry);
-  if (record.header.type != RecordType::kSnapshotMarker) {
+  if (!record.header.IsMarker()) {
     uncommitted_by_key_.erase(GetKey(record.header));
     window_.Erase(GetConflictRange(record.header));
   }

@@ -11,6 +11,8 @@ inline constexpr Duration kSnapshotTimeout = 20s;
 
 // Exists during an import. See controller/snapshots/import_guard.h.
 inline constexpr std::string_view kImportSnapshotName = "unfinished-import";
+// Has what a failed import wrote, while that is reverted.
+inline constexpr std::string_view kRevertedSnapshotName = "unfinished-import.reverted";
 
 // Answers once the snapshot is complete.
 inline constexpr Method<proto::CreateSnapshotRequest, proto::Snapshot> kCreateSnapshot{140,

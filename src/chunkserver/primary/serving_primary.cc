@@ -57,11 +57,13 @@ void ServingPrimary::Submit(Submission&& submission, ClientReply reply) {
 }
 
 void ServingPrimary::Read(ByteRange range, ClientReply reply) {
-  if (CheckRead(range, range.length, reply)) reads_.Read(range, std::move(reply));
+  if (!CheckRead(range, range.length, reply) || !CheckImportHasEnded(reply)) return;
+  reads_.Read(range, std::move(reply));
 }
 
 void ServingPrimary::FindLeadingRun(ByteRange range, ClientReply reply) {
-  if (CheckRead(range, 0, reply)) reads_.FindLeadingRun(range, std::move(reply));
+  if (!CheckRead(range, 0, reply) || !CheckImportHasEnded(reply)) return;
+  reads_.FindLeadingRun(range, std::move(reply));
 }
 
 void ServingPrimary::ReadSnapshot(const ReadRequest& request, ClientReply reply) {
@@ -77,6 +79,12 @@ void ServingPrimary::ListChanges(const ListChangesRequest& request, ClientReply 
   if (request.base_id != 0 && !CheckSnapshotExists(request.base_id, reply)) return;
   UpdateCheckpointLimits();
   reads_.ListChanges(request, std::move(reply));
+}
+
+bool ServingPrimary::CheckImportHasEnded(ClientReply& reply) const {
+  if (sequencer_.GetCommittedSnapshots().GetImportGuardId() == 0) return true;
+  reply.SendStatus(MakeUnfinishedImportError());
+  return false;
 }
 
 // The store answers for a deleted ID that shares its layer with a live one.

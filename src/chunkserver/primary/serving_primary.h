@@ -75,6 +75,7 @@ class ServingPrimary final : private Sequencer::Host {
   // Each answers `reply` and returns false if the request is refused.
   bool CheckVolumeLimits(uint64_t payload_bytes, ClientReply& reply);
   bool CheckRead(ByteRange range, uint64_t payload_bytes, ClientReply& reply);
+  bool CheckImportHasEnded(ClientReply& reply) const;
   bool CheckSnapshotExists(SnapshotId id, ClientReply& reply) const;
   bool AwaitsRepeatedWrite(ByteRange range);
   bool IsLeaseUsable(Instant now) const;

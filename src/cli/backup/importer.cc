@@ -9,9 +9,6 @@
 namespace cleat::backup {
 namespace {
 
-// Has what a failed import wrote, while that is reverted.
-constexpr std::string_view kRevertedSnapshotName = "unfinished-import.reverted";
-
 template <typename Field>
 const proto::Snapshot* FindListedSnapshot(const proto::SnapshotList& list, Field field,
                                           const auto& value) {

@@ -190,10 +190,10 @@ std::optional<proto::VolumeRecord> PlanSnapshotLoss(const ClusterState& state,
   proto::VolumeRecord record = volume.record;
   if (record.snapshot_id() == 0 && record.volume_id() >= state.cluster.record.restore_version())
     return std::nullopt;
-  for (const proto::Snapshot& snapshot : record.snapshots()) {
-    if (snapshot.snapshot_id() > intact_id) plan.add_lost_snapshots(snapshot.name());
-  }
   if (!RemoveSnapshotsAfter(record, intact_id)) return std::nullopt;
+  for (const proto::Snapshot& snapshot : volume.record.snapshots()) {
+    if (FindSnapshot(record, snapshot.name()) == nullptr) plan.add_lost_snapshots(snapshot.name());
+  }
   return record;
 }
 

@@ -53,6 +53,9 @@ Task<> SnapshotMarker::RunRounds() {
       deadline = is_restored ? Instant::max() : context_.Now() + kSnapshotTimeout;
     }
     if (is_ready && SendMarkers(*volume)) {
+      if (const auto& descriptions = round_.target.GetDescriptions(); !descriptions.empty()) {
+        described_id_ = descriptions.rbegin()->first;
+      }
       if (volume->record.needs_snapshot_markers() || round_.reported != round_.target) {
         proto::VolumeRecord record = volume->record;
         ApplyReportedSnapshots(record, round_.reported, context_.GenerateId());

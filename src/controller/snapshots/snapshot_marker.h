@@ -21,6 +21,8 @@ class SnapshotMarker {
   void HandleRecordChange();
   // Whether a round has finished, so that the record has every snapshot of the chunks.
   bool HasSurveyedChunks() const { return has_surveyed_chunks_; }
+  // X11. Whether every chunk has logged the description of the snapshot `id`.
+  bool IsDescribed(SnapshotId id) const { return id <= described_id_; }
   // Whether the snapshot with `identity` has just timed out. Its requester may not know yet.
   bool HasTimedOut(uint64_t identity) const;
   // Names a chunk that the latest round has waited for.
@@ -44,6 +46,7 @@ class SnapshotMarker {
   RestoreVerifier& verifier_;
   const VolumeId volume_id_;
   bool has_surveyed_chunks_ = false;
+  SnapshotId described_id_ = 0;
   uint64_t awaited_chunk_index_ = 0;
   uint64_t timed_out_identity_ = 0;
   Instant timed_out_at_;

@@ -6,6 +6,7 @@
 
 #include "base/product_limits.h"
 #include "rpc/chunk_record.h"
+#include "rpc/snapshot_methods.h"
 
 namespace cleat {
 namespace {
@@ -14,8 +15,25 @@ SnapshotId GetMaxIntactSnapshotId(const proto::VolumeRecord& volume) {
   return volume.has_max_intact_snapshot_id() ? volume.max_intact_snapshot_id() : kMaxSnapshotId;
 }
 
-void AddRecoveredSnapshot(proto::VolumeRecord& volume, SnapshotId id, uint64_t identity) {
+bool IsImportGuard(const proto::Snapshot& snapshot) {
+  return snapshot.name().starts_with(kImportSnapshotName);
+}
+
+// X11. A snapshot without a description was never acknowledged, and has the present size (X7).
+SnapshotDescription FindDescription(const proto::VolumeRecord& volume,
+                                    const SnapshotTable& reported, SnapshotId id) {
+  const auto entry = reported.GetDescriptions().find(id);
+  return entry == reported.GetDescriptions().end() ? SnapshotDescription{volume.size_bytes()}
+                                                   : entry->second;
+}
+
+void AddRecoveredSnapshot(proto::VolumeRecord& volume, SnapshotId id,
+                          SnapshotDescription description, uint64_t identity) {
   std::string name = fmt::format("recovered-{}", id);
+  if (description.is_import_guard != 0) {
+    name = FindSnapshot(volume, kImportSnapshotName) == nullptr ? kImportSnapshotName
+                                                                : kRevertedSnapshotName;
+  }
   while (FindSnapshot(volume, name) != nullptr) name += '_';
   spdlog::warn("the metadata lacked snapshot {} of volume {}; it is now named {}", id,
                volume.name(), name);
@@ -23,7 +41,7 @@ void AddRecoveredSnapshot(proto::VolumeRecord& volume, SnapshotId id, uint64_t i
   snapshot.set_snapshot_id(id);
   snapshot.set_name(std::move(name));
   snapshot.set_identity(std::max<uint64_t>(identity, 1));
-  snapshot.set_size_bytes(volume.size_bytes());
+  snapshot.set_size_bytes(description.size_bytes);
 }
 
 }  // namespace
@@ -61,6 +79,11 @@ SnapshotTable BuildSnapshotTable(const proto::VolumeRecord& volume) {
   };
   for (const proto::Snapshot& snapshot : volume.snapshots()) delete_below(snapshot.snapshot_id());
   delete_below(volume.snapshot_id() + 1);
+  for (const proto::Snapshot& snapshot : volume.snapshots()) {
+    if (IsPending(snapshot)) continue;
+    table.Apply(MakeDescriptionMarker({}, volume.snapshot_id(), snapshot.snapshot_id(),
+                                      {snapshot.size_bytes(), IsImportGuard(snapshot)}));
+  }
   return table;
 }
 
@@ -80,7 +103,12 @@ bool RemoveSnapshotsAfter(proto::VolumeRecord& volume, SnapshotId max_intact_id)
       volume.has_max_intact_snapshot_id() && volume.max_intact_snapshot_id() <= max_intact_id;
   if (!is_recorded) volume.set_max_intact_snapshot_id(max_intact_id);
   volume.set_needs_snapshot_markers(true);  // A source may lack a deletion too.
-  return RemoveSnapshots(volume, {max_intact_id + 1, kMaxSnapshotId}) || !is_recorded;
+  auto& snapshots = *volume.mutable_snapshots();
+  const auto lost = std::ranges::remove_if(snapshots, [&](const proto::Snapshot& snapshot) {
+    return snapshot.snapshot_id() > max_intact_id && !IsImportGuard(snapshot);
+  });
+  snapshots.erase(lost.begin(), lost.end());
+  return !lost.empty() || !is_recorded;
 }
 
 void ApplyReportedSnapshots(proto::VolumeRecord& volume, const SnapshotTable& reported,
@@ -89,8 +117,9 @@ void ApplyReportedSnapshots(proto::VolumeRecord& volume, const SnapshotTable& re
   for (const RecordHeader& marker : marked.ListMissingMarkers({}, reported)) {
     RemoveSnapshots(volume, marker.GetDeletedSnapshots());
   }
-  if (GetPendingSnapshotId(volume) != 0) {
-    volume.mutable_snapshots()->rbegin()->set_size_bytes(volume.size_bytes());
+  if (const SnapshotId id = GetPendingSnapshotId(volume); id != 0) {
+    volume.mutable_snapshots()->rbegin()->set_size_bytes(
+        FindDescription(volume, reported, id).size_bytes);
   }
   const SnapshotId max_id = GetMaxIntactSnapshotId(volume);
   for (const SnapshotIdRange& ids : reported.ListLiveIds()) {
@@ -99,7 +128,12 @@ void ApplyReportedSnapshots(proto::VolumeRecord& volume, const SnapshotTable& re
     for (SnapshotId id = std::max(ids.first, volume.snapshot_id() + 1);
          id <= std::min(ids.last, max_id) && volume.snapshots_size() < kMaxSnapshotsPerVolume;
          ++id) {
-      AddRecoveredSnapshot(volume, id, first_identity++);
+      AddRecoveredSnapshot(volume, id, FindDescription(volume, reported, id), first_identity++);
+    }
+  }
+  for (const auto& [id, description] : reported.GetDescriptions()) {
+    if (id > std::max(max_id, volume.snapshot_id()) && description.is_import_guard != 0) {
+      AddRecoveredSnapshot(volume, id, description, first_identity++);
     }
   }
   volume.set_snapshot_id(reported.GetLatestId());

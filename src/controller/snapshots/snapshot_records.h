@@ -24,6 +24,7 @@ SnapshotTable BuildSnapshotTable(const proto::VolumeRecord& volume);
 // Each returns whether it changed `volume`.
 bool RemoveSnapshots(proto::VolumeRecord& volume, SnapshotIdRange ids);
 // X9. For a forced recovery, whose sources may lack the writes of snapshots after `max_intact_id`.
+// Keeps the guard of an import (X12).
 bool RemoveSnapshotsAfter(proto::VolumeRecord& volume, SnapshotId max_intact_id);
 
 // X7. Every chunk has logged BuildSnapshotTable(volume), and `reported` is the union of their

@@ -67,13 +67,22 @@ Task<Result<proto::Snapshot>> SnapshotService::CreateSnapshot(proto::CreateSnaps
   const VolumeId volume_id = volume->GetId();
   CLEAT_CO_RETURN_IF_ERROR(co_await EnableSnapshots());
   CLEAT_CO_ASSIGN_OR_RETURN(const SnapshotId id, co_await StoreSnapshot(volume_id, request));
+  const Instant deadline = context_.Now() + kSnapshotTimeout;
   while ((volume = context_.state.FindVolume(volume_id)) != nullptr) {
     const proto::Snapshot* snapshot = FindSnapshot(volume->record, request.name());
     if (snapshot == nullptr || snapshot->snapshot_id() != id) {
       co_return MakeNotCreatedError(request, GetMarker(volume_id));
     }
-    if (!IsPending(*snapshot)) co_return *snapshot;
-    co_await context_.transactions.WaitForCommit();
+    if (IsPending(*snapshot)) {
+      co_await context_.transactions.WaitForCommit();
+      continue;
+    }
+    const SnapshotMarker& marker = GetMarker(volume_id);
+    if (marker.IsDescribed(id)) co_return *snapshot;
+    if (context_.Now() >= deadline) {
+      co_return Status(StatusCode::kUnavailable, "{}", marker.DescribeDelay());
+    }
+    co_await Sleep(context_.runtime.clock, kSnapshotPollInterval);
   }
   co_return MakeVolumeDeletedError();
 }

@@ -586,6 +586,9 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVeri
     co_return Status(StatusCode::kUnavailable, "volume {} is being resized", request.name());
   }
   CLEAT_CO_RETURN_IF_ERROR(verifier.CheckSizeIsKnown(*volume));
+  if (volume->GetId().value < context.state.cluster.record.restore_version()) {
+    context.state.snapshot_changes.insert(volume->GetId());  // X12. An import may be unknown.
+  }
   proto::Snapshot snapshot;
   if (snapshot_name) {
     CLEAT_CO_ASSIGN_OR_RETURN(snapshot, FindCompleteSnapshot(volume->record, *snapshot_name));

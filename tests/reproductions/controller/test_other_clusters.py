@@ -276,9 +276,17 @@ def test_new_disk_joins_empty_etcd():
 DRILL_FLAGS = ("--controllers", "1", "--lease-duration", "2s")
 
 
+def start_cluster_without_chunkservers():
+    """Another cluster's backup is refused until the controller has noticed their end."""
+    cluster = start_cluster(*DRILL_FLAGS)
+    cluster.kill_nodes(CHUNKSERVERS)
+    assert poll_until(
+        lambda: all(node["state"] == "down" for node in cluster.get_node_states().values()))
+    return cluster
+
+
 def make_test_cluster_disk(backup_path, output_directory):
-    test_cluster = start_cluster(*DRILL_FLAGS)
-    test_cluster.kill_nodes(CHUNKSERVERS)
+    test_cluster = start_cluster_without_chunkservers()
     if not IS_CONTROL:
         restore_metadata(test_cluster, backup_path)
     for index in (1, 2, 3):
@@ -379,8 +387,7 @@ def test_controller_with_wrong_prefix_captures_requests(variant):
 
 
 def make_disk_with_deletion(backup_path, output_directory):
-    test_cluster = start_cluster(*DRILL_FLAGS)
-    test_cluster.kill_nodes(CHUNKSERVERS)
+    test_cluster = start_cluster_without_chunkservers()
     restore_metadata(test_cluster, backup_path)
     name = test_cluster.add_chunkserver("rack-1")
     if not IS_CONTROL:

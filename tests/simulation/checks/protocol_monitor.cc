@@ -102,7 +102,7 @@ void ProtocolMonitor::ObserveAppend(const NetworkPort& sender, const AppendMessa
         "began epoch {}",
         record.chunk, sender.machine, record.epoch, latest.primary->machine, latest_epoch);
   }
-  if (record.type == RecordType::kFence || record.type == RecordType::kSnapshotMarker) return;
+  if (record.type == RecordType::kFence || record.IsMarker()) return;
   const WriteKey key = {record.writer_epoch, record.request_id};
   if (!history.seqs_by_request.insert({key, record.seq}).second ||
       MustKeepRequest(record.chunk, record.epoch, key)) {

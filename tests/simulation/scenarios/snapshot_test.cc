@@ -1,7 +1,8 @@
-// Snapshots (X1 to X10). SnapshotWorkload checks the contents of each one that it reads.
+// Snapshots (X1 to X12). SnapshotWorkload checks the contents of each one that it reads.
 
 #include "client/snapshot_requests.h"
 #include "rpc/routing_methods.h"
+#include "rpc/snapshot_methods.h"
 #include "simulation/checks/drive_audit.h"
 #include "simulation/harness/message_decoding.h"
 #include "simulation/harness/snapshot_workload.h"
@@ -13,9 +14,13 @@ namespace {
 class SnapshotTest : public ScenarioTest {
  protected:
   void SetUp() override {
+    StartVolume();
+    writer_ = &OpenClient(AccessMode::kWriter);
+  }
+
+  void StartVolume() {
     StartCluster({.controller_count = 2}, /*cell_count=*/4, 4 * kKiB, 2 * kChunkBytes);
     snapshots_.emplace(*cluster, *volume);
-    writer_ = &OpenClient(AccessMode::kWriter);
   }
 
   void WriteCells() { ASSERT_TRUE(IsOk(cluster->RunTask(writer_->Write({0, 2})))); }
@@ -56,6 +61,21 @@ class SnapshotTest : public ScenarioTest {
     request.set_name(volume->name);
     request.set_as_writer(true);
     request.mutable_user()->set_handle_id(1);
+    return cluster->RunTask(GetAdministrator().Call(kOpenVolume, request)).status();
+  }
+
+  Status CreateImportGuard() {
+    proto::CreateSnapshotRequest request;
+    request.set_volume_name(volume->name);
+    request.set_name(std::string(kImportSnapshotName));
+    request.set_identity(1);
+    request.set_importer_epoch(0);
+    return cluster->RunTask(GetAdministrator().Call(kCreateSnapshot, request)).status();
+  }
+
+  Status OpenRoutes() {
+    proto::OpenVolumeRequest request;
+    request.set_name(volume->name);
     return cluster->RunTask(GetAdministrator().Call(kOpenVolume, request)).status();
   }
 
@@ -139,7 +159,7 @@ TEST_F(SnapshotTest, SnapshotFromAfterTheBackupPreventsTheDeletionOfItsVolume) {
   EXPECT_NE(result.status().message().find("has 1 snapshots"), std::string_view::npos);
 }
 
-TEST_F(SnapshotTest, DISABLED_RecoveredSnapshotKeepsItsSize) {
+TEST_F(SnapshotTest, RecoveredSnapshotKeepsItsSize) {
   const auto backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
   const SnapshotId id = WriteAndCreateSnapshot();
   proto::ResizeVolumeRequest resize;
@@ -191,6 +211,47 @@ TEST_F(SnapshotTest, ForcedRecoveryDeletesTheSnapshotsThatTheSurvivorLacks) {
   const SnapshotId last_id = WriteAndCreateSnapshot();
   EXPECT_EQ(ListSnapshotIds(), (std::vector{kept_id, last_id}));
   CheckSnapshots();
+}
+
+class ImportGuardTest : public SnapshotTest {
+ protected:
+  void SetUp() override { StartVolume(); }
+};
+
+TEST_F(ImportGuardTest, GuardSurvivesAMetadataRestore) {
+  const auto backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
+  ASSERT_TRUE(IsOk(CreateImportGuard()));
+  ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().RestoreMetadata(*backup, 1))));
+  WaitUntilHealthy();
+  DropMarkers();
+  const auto read = OpenClient(AccessMode::kReader).Read({0, 1});
+  simulation.RunFor(3s);
+  EXPECT_FALSE(read.IsDone());
+  cluster->SetMessageFilter(nullptr);
+  simulation.RunFor(10s);
+  EXPECT_EQ(OpenRoutes().code(), StatusCode::kConflict);
+}
+
+TEST_F(ImportGuardTest, GuardSurvivesAForcedRecovery) {
+  volume->may_lose_writes = true;
+  AuditForcedRecoveries(*cluster, *volume);
+  WaitUntilHealthy();
+  const std::vector<Node*> lost_nodes = {&FindPrimary(), FindBackups()[0]};
+  FindBackups()[1]->machine.CrashProcesses();
+  ASSERT_TRUE(IsOk(CreateImportGuard()));
+  for (Node* node : lost_nodes) {
+    node->machine.LosePower();
+    node->ReplaceDisk();
+  }
+  for (Node* node : cluster->ListNodes(NodeKind::kChunkserver)) cluster->StartNode(*node);
+  simulation.RunFor(12s);
+  proto::ForceRecoveryRequest request;
+  request.set_name(volume->name);
+  request.set_volume_id(volume->id.value);
+  for (const uint64_t index : {0, 1}) request.add_chunk_indexes(index);
+  ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().Call(kForceRecovery, request)).status()));
+  WaitUntilHealthy();
+  EXPECT_EQ(OpenRoutes().code(), StatusCode::kConflict);
 }
 
 TEST_F(SnapshotTest, WriterOfAnEarlierReleaseAndSnapshotsExcludeEachOther) {

@@ -22,9 +22,27 @@ TEST(SnapshotTableTest, ResultSurvivesFencesAndEncodingInAnyOrder) {
   } while (std::ranges::next_permutation(records, {}, &RecordHeader::snapshot_id).found);
 }
 
+TEST(SnapshotTableTest, OnlyLiveSnapshotsKeepTheirDescriptionsInAnyOrder) {
+  std::vector<RecordHeader> records = {
+      MakeDescriptionMarker({}, 3, 3, {kGiB, true}), MakeSnapshotMarker({}, 4, {1, 3}),
+      MakeDescriptionMarker({}, 5, 4, {2 * kGiB}), MakeDescriptionMarker({}, 6, 5, {kGiB, true})};
+  do {
+    SnapshotTable table;
+    for (const RecordHeader& record : records) table.Apply(record);
+    EXPECT_EQ(table.GetDescriptions(),
+              (std::map<SnapshotId, SnapshotDescription>{{4, {2 * kGiB}}, {5, {kGiB, true}}}));
+    EXPECT_EQ(table.GetImportGuardId(), 5);
+    EXPECT_EQ(SnapshotTable::Decode(table.Encode()), table);
+    SnapshotTable merged;
+    merged.Merge(table);
+    EXPECT_EQ(merged, table);
+  } while (std::ranges::next_permutation(records, {}, &RecordHeader::snapshot_id).found);
+}
+
 TEST(SnapshotTableTest, MalformedEncodingsAreRefused) {
   const std::vector<std::vector<uint64_t>> encodings = {
-      {}, {UINT64_MAX}, {5, 1}, {5, 0, 1}, {5, 3, 2}, {5, 4, 6}, {5, 3, 3, 1, 1}};
+      {},        {UINT64_MAX},    {5, 1},    {5, 0, 1},       {5, 3, 2},
+      {5, 4, 6}, {5, 3, 3, 1, 1}, {5, 0, 0}, {5, 0, 0, 6, 1}, {5, 2, 2, 0, 0, 2, 1}};
   for (const std::vector<uint64_t>& words : encodings) {
     EXPECT_FALSE(SnapshotTable::Decode(ViewArrayBytes<uint64_t>(words)));
   }
