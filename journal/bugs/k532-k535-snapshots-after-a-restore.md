@@ -1,7 +1,7 @@
 # K532, K535: a restore lost a snapshot's size, and an import's guard
 
 **Symptom.** A snapshot that a metadata restore listed as `recovered-ID` had the volume's present size (K532). The guard of an unfinished
-import came back under such a name, or was deleted by a forced recovery, so clients could open the partly imported volume (K535).
+import came back under such a name, or was deleted by a forced recovery, so clients could open the partly imported volume (K535). A reader that was already open could read it too (K610).
 
 **Cause.** The chunks knew only which snapshot IDs were live.
 
@@ -20,4 +20,4 @@ A chunk that the import's own resize adds gets the guard with its first markers,
 
 **Cost.** Each snapshot takes one more marker in each chunk, one more etcd transaction, and 16 bytes in each replica's table. A reader that had the volume open before an import now waits for its end.
 
-**Tests.** `SnapshotTest.RecoveredSnapshotKeepsItsSize`, `ImportGuardTest.*`.
+**Tests.** `SnapshotTest.RecoveredSnapshotKeepsItsSize`, `ImportGuardTest.*`, `test_open_reader_sees_no_partial_import`.

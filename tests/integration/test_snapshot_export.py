@@ -4,6 +4,7 @@ import contextlib
 import random
 import subprocess
 
+import nbd
 import pytest
 
 from harness.command import CLEAT
@@ -113,6 +114,24 @@ def test_unfinished_import_is_replaced(shared_cluster, source, directory, is_kil
     assert importer.returncode != 0
     assert list_snapshot_names(cluster, copy) == ["first", "second"]
     assert read_contents(cluster, copy) == source.second
+
+
+def test_open_reader_sees_no_partial_import(shared_cluster, source):
+    """K610. The stream is truncated, so none of it may ever be read."""
+    cluster, copy = shared_cluster, f"{source.volume}-copy"
+    cluster.run("snapshot", "import", source.full, copy)
+    with connect_volume(cluster, copy, "--read-only") as handle:
+        with start_snapshot_command(cluster, "import", "-", copy,
+                                    stdin=subprocess.PIPE) as importer:
+            importer.stdin.write(source.incremental.read_bytes()[:-1])
+            importer.stdin.flush()
+            buffer = nbd.Buffer(8 * MIB)
+            cookie = handle.aio_pread(buffer, 0)
+            handle.poll(1000)
+        while not handle.aio_command_completed(cookie):
+            handle.poll(-1)
+    assert importer.returncode == 1
+    assert buffer.to_bytearray() == source.first[0][:8 * MIB]
 
 
 def test_stalled_import_keeps_its_successors_volume(shared_cluster, source):
