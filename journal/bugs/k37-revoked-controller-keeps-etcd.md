@@ -15,3 +15,13 @@ open connection lasts until that member restarts. The command says both.
 **Cost.** etcd parses the file in each handshake.
 
 **Test.** `test_credential_scope.py::test_revoked_controller_loses_access_to_etcd`.
+
+## What would end the operator's step (K308)
+
+None of these was built.
+
+| Option | Obstacle |
+| --- | --- |
+| One etcd user for each controller, which `revoke` deletes | Controllers use etcd's JSON gateway, which does not take a certificate's name as the user. They would need passwords, and the administrator a route to etcd |
+| An agent beside each member that rewrites the list and restarts it | A revoked ID does not show its role, so every revocation of a client would restart etcd. The holder could also remove its ID first |
+| Certificates for etcd that last minutes | Their authority's key would have to be online, and an open connection still outlives its certificate |

@@ -7,6 +7,7 @@ import time
 import pytest
 
 from harness.command import run_program
+from harness.stored_cluster import get_archive, replace_stored_state
 from testbed.client import (
     OpenError, Volume, describe_page, make_page, try_open_writer, write_and_close, write_pages)
 from testbed.cluster import CHUNKSERVERS, start_cluster
@@ -75,6 +76,36 @@ def issue_from_authority(cluster, authority_directory):
     for name in nodes:
         cluster.start_child_node(name)
     cluster.config = directory / "administrator/client.toml"
+
+
+def start_stored_cluster(version, disk_count):
+    cluster = start_cluster("--controllers", "1", "--log-size", "16MiB", "--disks", disk_count)
+    replace_stored_state(cluster, get_archive(version), cluster.root)
+    cluster.start_node("controller-1")
+    cluster.run("metadata", "restore", cluster.root / "metadata.backup", cluster.get_nodes_flag())
+    cluster.start()
+    cluster.wait_until_healthy()
+    return cluster
+
+
+def test_credential_opens_equal_volume_id_of_other_cluster():
+    """K52: two clusters have volumes from before release 0.2.0, and share an authority. A reader of
+    the first names the second's controller. Control: each keeps its own authority."""
+    first, second = start_stored_cluster(3, disk_count=2), start_stored_cluster(1, disk_count=1)
+    bundle = first.root / "reader"
+    first.run("credentials", "issue", "--role", "reader", "--volume", "blocks", "--output", bundle)
+    first.stop()
+    if not IS_CONTROL:
+        issue_from_authority(second, first.directory / "credentials")
+    second.wait_until_healthy()
+    config = bundle / "client.toml"
+    config.write_text(re.sub(r"(?m)^cluster_id = .*", "", config.read_text()).replace(
+        first.get_node("controller-1").address, second.get_node("controller-1").address))
+    try:
+        status = Volume("blocks", config=config, timeout_s=10).read_range(0, PAGE_SIZE)[0]
+    except OpenError as error:
+        status = str(error)
+    check_outcome(status != "ok", f"expected a refusal from the other cluster; got {status}")
 
 
 def open_filled_volume(cluster, name, byte, variant):

@@ -1,6 +1,7 @@
 """Credentials, and the integrity of frames without TLS."""
 
 import contextlib
+import http.client
 import os
 import re
 import resource
@@ -227,22 +228,24 @@ def test_unusable_etcd_credential_stops_cluster():
     check_outcome(status == "ok", summary)
 
 
-def test_chunkserver_revokes_other_credentials():
-    """K36: a chunkserver starts with a list of revocations that no administrator of its cluster has
-    made. Another cluster writes that file. Control: the node keeps its own list."""
+@pytest.mark.parametrize("names", [CHUNKSERVERS[:1], CHUNKSERVERS[:2]], ids=["one", "two"])
+def test_chunkserver_revokes_other_credentials(names):
+    """K36: chunkservers start with a list of revocations that no administrator of their cluster has
+    made. Another cluster writes that file. Control: the nodes keep their own lists."""
     other, cluster = start_cluster("--controllers", "1"), start_cluster("--controllers", "1")
-    name, bundle = CHUNKSERVERS[0], cluster.root / "writer"
+    bundle = cluster.root / "writer"
     cluster.create_volume()
     cluster.run("credentials", "issue", "--role", "writer", "--volume", "db", "--output", bundle)
     credential_id = cluster.get_report("credentials", "show", bundle)["credential_id"]
     other.run("credentials", "revoke", "--id", credential_id)
-    list_path = other.get_data_directory(name) / "revoked-credentials"
+    list_path = other.get_data_directory(names[0]) / "revoked-credentials"
     assert poll_until(list_path.exists)
     other.stop()
-    cluster.stop_node(name)
-    if not IS_CONTROL:
-        shutil.copy(list_path, cluster.get_data_directory(name))
-    cluster.try_start_node(name)
+    for name in names:
+        cluster.stop_node(name)
+        if not IS_CONTROL:
+            shutil.copy(list_path, cluster.get_data_directory(name))
+        cluster.try_start_node(name)
     is_revoked = poll_until(
         lambda: credential_id
         in cluster.wait_for_field("credential_ids", "credentials", "list-revoked"),
@@ -303,6 +306,50 @@ def test_revoked_controller_keeps_etcd_access(variant):
         "expected etcd to refuse a write within 15 s of the revocation; got"
         f" refused={has_lost_access}",
     )
+
+
+def test_revoked_controller_keeps_etcd_connection():
+    """K308: the holder of a controller's bundle has a connection to etcd when that bundle is
+    revoked, and no member restarts. Control: it connects again."""
+    cluster = start_cluster("--controllers", "1")
+    bundle = cluster.root / "controller"
+    cluster.run("credentials", "issue", "--role", "controller", "--output", bundle)
+    context = ssl.create_default_context(cafile=bundle / "etcd-authority.pem")
+    context.load_cert_chain(bundle / "etcd-credential.pem")
+    connection = http.client.HTTPSConnection(cluster.get_node("etcd-1").address, context=context)
+
+    def is_refused():
+        try:
+            connection.request("POST", "/v3/kv/put", '{"key": "dGVzdA=="}')
+            with connection.getresponse() as response:
+                return b"revision" not in response.read()
+        except OSError:
+            return True
+
+    assert not is_refused()
+    cluster.run("credentials", "revoke", bundle)
+    if IS_CONTROL:
+        connection.close()
+    check_outcome(poll_until(is_refused, 10, 1), "expected etcd to refuse a write within 10 s")
+
+
+def test_silent_connections_delay_a_handshake():
+    """K38: connections that send no preamble fill a chunkserver's queue. Control: ten of them."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    cluster = start_cluster("--controllers", "1")
+    address = ("127.0.0.1", cluster.get_port(CHUNKSERVERS[0]))
+    pid = cluster.get_pid(CHUNKSERVERS[0])
+    with contextlib.ExitStack() as stack:
+        os.kill(pid, signal.SIGSTOP)  # So that all arrive together, also on a busy machine.
+        for _ in range(10 if IS_CONTROL else 3500):
+            stack.enter_context(socket.create_connection(address))
+        connection = stack.enter_context(socket.create_connection(address))
+        start_time = time.monotonic()
+        os.kill(pid, signal.SIGCONT)
+        with contextlib.suppress(OSError):
+            exchange_preambles(connection, uses_tls=True, thread_index=0)
+        delay_s = time.monotonic() - start_time
+    check_outcome(delay_s < 0.5, f"expected a preamble within 0.5 s; it took {delay_s:.1f} s")
 
 
 def open_connection(context, port):

@@ -173,6 +173,18 @@ TEST_F(SnapshotTest, RecoveredSnapshotKeepsItsSize) {
   EXPECT_EQ((*handle)->GetSizeBytes(), 2 * kChunkBytes) << "the snapshot has a later size";
 }
 
+TEST_F(SnapshotTest, DISABLED_RecoveredSnapshotKeepsItsIdentity) {
+  const auto backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
+  const SnapshotId id = WriteAndCreateSnapshot();
+  const auto get_identity = [&] {
+    return (*cluster->RunTask(snapshots_->OpenSnapshot(id)))->GetSnapshot()->identity;
+  };
+  const uint64_t identity = get_identity();
+  ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().RestoreMetadata(*backup, 1))));
+  simulation.RunFor(30s);
+  EXPECT_EQ(get_identity(), identity) << "the snapshot has a new identity";
+}
+
 TEST_F(SnapshotTest, DeletedSnapshotIsNoBaseEvenIfItSharesALayer) {
   const SnapshotId base_id = WriteAndCreateSnapshot();
   const SnapshotId id = *cluster->RunTask(snapshots_->CreateSnapshot());
