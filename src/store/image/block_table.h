@@ -58,6 +58,9 @@ inline constexpr uint64_t kSummarySlotBytes = 64 * kKiB;
 constexpr uint64_t GetSummaryOffset(uint32_t slot_index) {
   return kImageFileBytes + slot_index * kSummarySlotBytes;
 }
+// See ReserveSummarySlots.
+inline constexpr uint64_t kReservedSummaryBytes = 2 * kBlockBytes;
+inline constexpr uint64_t kLayerFileBytes = GetSummaryOffset(1) + kReservedSummaryBytes;
 
 // The number of the image's update that wrote a table page, modulo 2^32. It is zero in the pages of
 // logs before version 4.

@@ -174,11 +174,12 @@ Task<Status> Image::CheckFile() {
     RecordOpenResult(file.status());
   }
   if (!file.ok()) co_return CheckOpenFailure();
+  const uint64_t expected_bytes = min_file_bytes_;  // A summary may extend the file meanwhile.
   const Result<uint64_t> file_bytes = co_await (*file)->GetSize();
-  if (!file_bytes.ok() || *file_bytes >= kImageFileBytes) co_return Status();
+  if (!file_bytes.ok() || *file_bytes >= expected_bytes) co_return Status();
   CLEAT_COVER("store_found_truncated_image");
   co_return Status(StatusCode::kCorruptData, "{} was truncated to {} of its {} bytes", file_name_,
-                   *file_bytes, kImageFileBytes);
+                   *file_bytes, expected_bytes);
 }
 
 Task<Status> Image::CheckVersion() {

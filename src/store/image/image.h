@@ -220,11 +220,15 @@ class Image {
   Task<Result<VerifiedBytes>> ReadAndVerify(ByteRange range, BlockState slot,
                                             BlockChecksums checksums);
 
+  // The first layer reserves its summary slots only when it is frozen.
+  uint64_t GetInitialFileBytes() const { return number_ == 0 ? kImageFileBytes : kLayerFileBytes; }
+
   ImageContext& context_;
   ImageStack& stack_;
   uint64_t id_;  // The same for all images of a replica.
   uint64_t cache_key_;
   LayerNumber number_;
+  uint64_t min_file_bytes_ = GetInitialFileBytes();  // While it has contents.
   Seq max_seq_ = kUnknownSeq;
   ByteRange hidden_range_;  // See UnmapSpans.
   std::string file_name_;

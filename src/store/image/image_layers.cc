@@ -9,9 +9,8 @@
 namespace cleat {
 
 Task<Status> ReserveSummarySlots(File& file) {
-  constexpr uint64_t kReservedBytes = 2 * kBlockBytes;
-  CLEAT_CO_RETURN_IF_ERROR(co_await file.Allocate({GetSummaryOffset(1), kReservedBytes}));
-  co_return co_await file.Allocate({GetSummaryOffset(0), kReservedBytes});
+  CLEAT_CO_RETURN_IF_ERROR(co_await file.Allocate({GetSummaryOffset(1), kReservedSummaryBytes}));
+  co_return co_await file.Allocate({GetSummaryOffset(0), kReservedSummaryBytes});
 }
 
 Task<Result<VerifiedBytes>> Image::ReadFromLayer(ByteRange range, LayerNumber max_number) {
@@ -104,6 +103,7 @@ Task<Result<uint32_t>> Image::StoreSummary(uint32_t slot_index) {
   if (const Status status = co_await (*file)->Sync(); !status.ok()) {
     co_return Status(StatusCode::kIoError, "sync failed: {}", status);
   }
+  min_file_bytes_ = std::max(kLayerFileBytes, GetSummaryOffset(slot_index) + bytes.size());
   co_return ComputeCrc32c(encoded);
 }
 
@@ -122,6 +122,7 @@ Task<Status> Image::LoadSummary(uint32_t slot_index, uint32_t crc, uint64_t upda
   const std::string_view encoded = bytes.view().substr(sizeof(uint32_t), length);
   auto summary = ComputeCrc32c(encoded) == crc ? DecodeSummary(encoded) : std::nullopt;
   if (!summary) co_return Status(StatusCode::kCorruptData, "{} has a damaged summary", file_name_);
+  min_file_bytes_ = std::max(kLayerFileBytes, file_offset + bytes.size());
   summary_ = *std::move(summary);
   summary_.update_count = update_count;
   co_return Status();

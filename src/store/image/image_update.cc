@@ -110,6 +110,7 @@ Task<Status> ImageUpdate::Begin() {
         co_await file_->Allocate({kImageFileBytes - kBlockBytes, kBlockBytes}));
     // So that the image can be frozen and merged on a full disk.
     if (image_.number_ != 0) CLEAT_CO_RETURN_IF_ERROR(co_await ReserveSummarySlots(*file_));
+    image_.min_file_bytes_ = image_.GetInitialFileBytes();
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await LoadDiscardedPages());
   if (!image_.was_interrupted_) co_return Status();

@@ -237,6 +237,16 @@ TEST_F(LayerTest, ReplicaIsLostWithLayerOrItsSummary) {
   }
 }
 
+// K601
+TEST_F(LayerTest, TruncationWithinTheSummaryIsFoundWithoutARestart) {
+  Write(0, old_bytes_);
+  TakeSnapshot();
+  RunCheckpoint();
+  store_.GetDrive().FindFile(store_.GetImageFileName())->Truncate(GetSummaryOffset(0) + 8);
+  EXPECT_OK(Await(store_->CheckFiles()));
+  EXPECT_TRUE(replica_->GetState().is_damaged);
+}
+
 TEST_F(LayerTest, DeletionOfReplicaRemovesEveryLayer) {
   for (int count = 0; count < 3; ++count) {
     Write(0, old_bytes_);
