@@ -39,7 +39,9 @@ setting, so CI cannot repeat that. There the first request has the fields of a c
 - Each read or write on the host runs two programs, which return after one comparison on other file systems. It was not measured: the guard ran only under emulation.
 - An asynchronous read at the true end of a file fails too, unless `open` had `O_DIRECT` or the reader has passthrough.
 - The guard does not tell kernels apart. Linux 6.12.124 gets splices and asynchronous reads wrong only after `fcntl` has changed `O_DIRECT`, but they are refused there without that too.
-- The kernel skips a tracing program that is already running on the same CPU. With full preemption, an asynchronous read can therefore pass unchecked, rarely. Not observed.
+- The kernel skips a tracing program that is already running on the same CPU. With full preemption, an asynchronous read could therefore pass unchecked (K337, never observed).
+  Security hooks are not skipped. So the first program now records synchronous reads too, and a read without a record fails with `EAGAIN` or `EINTR` if its thread is in `io_submit` or uses io_uring.
+  The test detaches the first program. Rejected: `bpf_preempt_disable` runs only after the kernel has marked the program as running.
 
 ## Tests
 

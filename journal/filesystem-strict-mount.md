@@ -68,11 +68,23 @@ these reads cannot block, and need no worker threads. Checking before the volume
 
 The watchdog raised the kernel's sizes to 2 PiB when a mount was fenced or ended, so that `sendfile` at the old size would make a request. A delayed `lseek` could return that size (K302).
 Deleting the raise would bring back a false end of file on every fenced mount. So a mount that has failed raises each size by one byte, 50 ms after it has invalidated the attributes, and an ending mount raises none.
-A call that is preempted for those 50 ms could still return the raised size. A paused or dead mount can do nothing (`test_stopped_mount_reports_end_of_file`).
+A call that is preempted for those 50 ms could still return the raised size (`test_fenced_mount_raises_cached_size`). No process of Cleat can see that call: `fuse_file_llseek` and `fuse_getattr` find the attributes valid,
+and then read the size, without a request or a hook in between. A delay of any length can be exceeded, and the only other choice is no raise, which makes K13 certain instead of K302 unlikely. A paused or dead mount can do nothing (`test_stopped_mount_reports_end_of_file`).
 
 ## Other fixes
 
 | Bug | Cause and fix | Test |
 | --- | --- | --- |
 | K307 | FUSE keeps a set-group-ID bit without group execution, even for a caller outside the group. The mount now applies the rule of local file systems to writes, copies, truncations, `fallocate` and `chown`. Only a file with such a bit pays for it | `test_unprivileged_change_clears_set_id_bits` |
-| K309 | The backing file is too large for an open without `O_LARGEFILE`, which now uses no passthrough. By the source, the kernel still refuses that while another open of the file has passthrough | `test_reader_refuses_32_bit_open` |
+| K309 | The backing file is too large for an open without `O_LARGEFILE`, which now uses no passthrough. That is impossible beside another open of the file: see below | `test_reader_refuses_32_bit_open` |
+
+## The rest of K309
+
+While one open of an inode has passthrough, the kernel requires every other to name the same backing file, and opens that with the caller's flags. So an open without `O_LARGEFILE` failed with `EIO`.
+It now gets `EOVERFLOW`, the error on which such a program is rebuilt with large-file support. Each way to let it succeed trades the error for a wrong answer, so none was built:
+
+| Option | Result |
+| --- | --- |
+| A backing file below 2 GiB for small files, or only during that open | A false end of file (K14) once the writer extends the file beyond that, which takes one sparse write |
+| A second kernel inode for such opens | After a promotion, each inode appends at its own size and under its own lock |
+| No passthrough | K14 for every program |

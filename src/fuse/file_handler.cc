@@ -68,15 +68,22 @@ PassthroughMode FileHandler::ChoosePassthroughMode(InodeNumber number, int open_
   return (open_flags & O_ACCMODE) == O_WRONLY ? kNominal : kFull;
 }
 
+Errno FileHandler::CheckOpen(InodeNumber number, int open_flags) const {
+  if (context_.HasUnconfirmedSize(number)) return ESTALE;  // The kernel repeats the lookup.
+  // The open would have to name the backing file, and the kernel would fail it with EIO (K309).
+  const bool needs_large_file_flag = passthrough_inodes_.contains(number);
+  return needs_large_file_flag && (open_flags & kLargeFileFlag) == 0 ? EOVERFLOW : 0;
+}
+
 Task<Errno> FileHandler::Open(fuse_req_t request, InodeNumber number, fuse_file_info file) {
   if (const Errno error = co_await context_.RefreshInode(request, number)) co_return error;
   // Not cancelled, because it may have taken the reference.
   if (const Errno error = co_await context_.mount.OpenFile(number, IsReadWrite(file.flags))) {
     co_return error;
   }
-  if (context_.HasUnconfirmedSize(number)) {
+  if (const Errno error = CheckOpen(number, file.flags)) {
     context_.mount.CloseFile(number, IsReadWrite(file.flags));
-    co_return ESTALE;  // The kernel repeats the lookup.
+    co_return error;
   }
   PrepareOpenFile(number, file);
   // The replies of this call may have been discarded, and a splice may follow.

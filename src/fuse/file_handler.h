@@ -46,6 +46,7 @@ class FileHandler {
 
  private:
   void PrepareOpenFile(InodeNumber number, fuse_file_info& file);
+  Errno CheckOpen(InodeNumber number, int open_flags) const;
   PassthroughMode ChoosePassthroughMode(InodeNumber number, int open_flags) const;
   Task<> ReplyToOpen(fuse_req_t request, InodeNumber number, fuse_file_info file);
   void ReleaseHandle(InodeNumber number, FileHandle handle);

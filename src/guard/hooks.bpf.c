@@ -48,6 +48,7 @@ struct task_struct {
   struct thread_info thread_info;
   void* stack;
   unsigned flags;
+  struct io_uring_task* io_uring;
 };
 #pragma clang attribute pop
 
@@ -57,20 +58,27 @@ enum {
   kX32CallFlag = 0x40000000,  // __X32_SYSCALL_BIT
   kI386Sendfile = 187,
   kI386Sendfile64 = 239,
+  kI386IoSubmit = 248,
   kI386Splice = 313,
   kI386CopyFileRange = 377,
+  kX32IoSubmit = 544,
 };
 
 // The kernel loads a security hook only under a GPL-compatible license.
 const char kLicense[] SEC("license") = "GPL";
 
-// Passes the offset of an asynchronous read from RecordReadOffset to CheckRead, by thread.
+struct ReadRecord {
+  __u64 file_address;
+  __s64 asynchronous_offset;  // Negative for a synchronous read.
+};
+
+// Passes each read from RecordReadOffset to CheckRead, by thread.
 struct {
   __uint(type, BPF_MAP_TYPE_LRU_HASH);
   __uint(max_entries, 65536);
   __type(key, __u64);
-  __type(value, __s64);
-} read_offsets SEC(".maps");
+  __type(value, struct ReadRecord);
+} read_records SEC(".maps");
 
 // `file_type` is S_IFREG or S_IFDIR.
 static __always_inline bool IsCleatFile(const struct file* file, unsigned file_type) {
@@ -86,9 +94,9 @@ static __always_inline bool IsCleatFile(const struct file* file, unsigned file_t
   return subtype.word == expected.word;
 }
 
-enum ReadMethod { kPlainRead, kSplice, kCopyRange };
+enum ReadMethod { kPlainRead, kSplice, kCopyRange, kAioRead };
 
-// Classifies the calling thread's synchronous read.
+// Classifies the calling thread's read, unless io_uring has started that.
 static __always_inline enum ReadMethod GetReadMethod(void) {
   struct task_struct* task = bpf_get_current_task_btf();
   if (task->flags & kIoWorkerTaskFlag) return kSplice;  // io_uring's other reads are asynchronous.
@@ -97,9 +105,11 @@ static __always_inline enum ReadMethod GetReadMethod(void) {
     if (number == kI386Sendfile || number == kI386Sendfile64 || number == kI386Splice) {
       return kSplice;
     }
+    if (number == kI386IoSubmit) return kAioRead;
     return number == kI386CopyFileRange ? kCopyRange : kPlainRead;
   }
   if (number == __NR_sendfile || number == __NR_splice) return kSplice;
+  if (number == __NR_io_submit || number == kX32IoSubmit) return kAioRead;
   return number == __NR_copy_file_range ? kCopyRange : kPlainRead;
 }
 
@@ -108,40 +118,50 @@ static __always_inline enum ReadMethod GetReadMethod(void) {
 SEC("fentry/rw_verify_area")
 int BPF_PROG(RecordReadOffset, int is_write, struct file* file) {
   if (is_write || !IsCleatFile(file, S_IFREG)) return 0;
-  struct task_struct* task = bpf_get_current_task_btf();
   __u64 offset_address = 0;
+  __u64 length = 0;
+  __u64 offset = 0;
   bpf_get_func_arg(ctx, 2, &offset_address);
+  bpf_get_func_arg(ctx, 3, &length);
+  bpf_probe_read_kernel(&offset, sizeof(offset), (void*)offset_address);
+  // Such a read fails before CheckRead, which would leave its record to a later one.
+  if ((__s64)(offset | length | (offset + length)) < 0) return 0;
+  struct task_struct* task = bpf_get_current_task_btf();
   const bool is_on_stack =
       offset_address >= (__u64)task->stack && offset_address < (__u64)bpf_task_pt_regs(task);
   const struct kiocb* request =
       (void*)(offset_address - bpf_core_field_offset(struct kiocb, ki_pos));
+  const bool is_asynchronous = !is_on_stack && BPF_CORE_READ(request, ki_filp) == file;
+  const struct ReadRecord record = {(__u64)file, is_asynchronous ? (__s64)offset : -1};
   const __u64 thread_id = bpf_get_current_pid_tgid();
-  if (is_on_stack || BPF_CORE_READ(request, ki_filp) != file) {
-    bpf_map_delete_elem(&read_offsets, &thread_id);  // A read may have failed before CheckRead.
-    return 0;
-  }
-  const __s64 offset = BPF_CORE_READ(request, ki_pos);
-  bpf_map_update_elem(&read_offsets, &thread_id, &offset, BPF_ANY);
+  bpf_map_update_elem(&read_records, &thread_id, &record, BPF_ANY);
   return 0;
 }
 
-// Programs fall back to read(2) after these errors, but only if their first call fails.
+// Programs fall back to read(2) after EXDEV and EINVAL, but only if their first call fails.
 SEC("lsm/file_permission")
 int BPF_PROG(CheckRead, struct file* file, int access_mask) {
   enum { kReadAccess = 0x4 };  // MAY_READ
   if (!(access_mask & kReadAccess) || !IsCleatFile(file, S_IFREG)) return 0;
   const __u64 thread_id = bpf_get_current_pid_tgid();
-  const __s64* offset = bpf_map_lookup_elem(&read_offsets, &thread_id);
-  if (offset) {
-    const bool is_at_end = *offset >= file->f_inode->i_size;
-    bpf_map_delete_elem(&read_offsets, &thread_id);
-    const struct fuse_file* fuse_file = file->private_data;
-    if (is_at_end && (BPF_CORE_READ(fuse_file, open_flags) & FOPEN_DIRECT_IO)) return -EINVAL;
-    return 0;
+  const struct ReadRecord* record = bpf_map_lookup_elem(&read_records, &thread_id);
+  const bool has_record = record && record->file_address == (__u64)file;
+  const __s64 asynchronous_offset = has_record ? record->asynchronous_offset : -1;
+  bpf_map_delete_elem(&read_records, &thread_id);
+  const struct fuse_file* fuse_file = file->private_data;
+  const bool uses_direct_io = BPF_CORE_READ(fuse_file, open_flags) & FOPEN_DIRECT_IO;
+  if (asynchronous_offset >= 0) {
+    return uses_direct_io && asynchronous_offset >= file->f_inode->i_size ? -EINVAL : 0;
   }
   const enum ReadMethod method = GetReadMethod();
   if (method == kCopyRange) return -EXDEV;
-  return method == kSplice && !(file->f_flags & O_DIRECT) ? -EINVAL : 0;
+  if (method == kSplice && !(file->f_flags & O_DIRECT)) return -EINVAL;
+  if (has_record || !uses_direct_io) return 0;
+  // The kernel skips RecordReadOffset while another thread is preempted in it on the same CPU
+  // (K337). A read that may be asynchronous then gets an error on which its caller repeats it.
+  if (method == kAioRead) return -EAGAIN;
+  struct task_struct* task = bpf_get_current_task_btf();
+  return task->io_uring || (task->flags & kIoWorkerTaskFlag) ? -EINTR : 0;
 }
 
 static __always_inline int CheckIoctlCommand(const struct file* file, unsigned command) {

@@ -61,8 +61,8 @@ def run_guard():
         wait_until(lambda: count_attached_guards() == 0, "the kernel to detach the hooks")
 
 
-def count_attached_guards():
-    return int(run_program("grep", "-c", "_CheckRead", "/proc/kallsyms", check=False).stdout)
+def count_attached_guards(hook_name="CheckRead"):
+    return int(run_program("grep", "-c", f"_{hook_name}", "/proc/kallsyms", check=False).stdout)
 
 
 @contextlib.contextmanager
@@ -113,7 +113,7 @@ def test_reader_gives_no_false_end_of_file(shared_cluster, volume, writer, file_
 
 
 def test_fenced_writer_gives_no_false_end_of_file(shared_cluster, volume, writer, file_name):
-    """K13."""
+    """K13, and K337: the kernel can skip RecordReadOffset, as if that were detached."""
     with start_probe(writer.path / file_name, writer.path / "copy") as run_calls, \
             pause_mount(writer), mount_volume(shared_cluster.config, volume) as successor:
         append_page(successor.path / file_name)
@@ -122,6 +122,10 @@ def test_fenced_writer_gives_no_false_end_of_file(shared_cluster, volume, writer
             assert run_calls() == REFUSALS
             writer.kill()
             assert run_calls() == REFUSALS
+            os.unlink("/sys/fs/bpf/cleat-guard/RecordReadOffset")
+            wait_until(lambda: count_attached_guards("RecordRead") == 0, "the hook's detachment")
+            assert run_calls() == REFUSALS | {"aio_read": -errno.EAGAIN,
+                                              "io_uring_read": -errno.EINTR}
 
 
 def test_directory_locks_and_mappings_are_refused(writer, reader, file_name):

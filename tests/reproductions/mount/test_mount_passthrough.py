@@ -75,7 +75,8 @@ void _start(void) {
 """
 
 
-def test_reader_refuses_32_bit_open():
+@pytest.mark.parametrize("variant", ["alone", "beside-other-open"])
+def test_reader_refuses_32_bit_open(variant):
     """K309: a 32-bit program opens a reader's file without O_LARGEFILE. Control: the writer's."""
     cluster = start_cluster()
     source, program = cluster.root / "open_file.c", cluster.root / "open_file"
@@ -87,5 +88,8 @@ def test_reader_refuses_32_bit_open():
     writer_path, _ = start_mount(cluster, "writer")
     write_and_sync(writer_path / "file", b"row")
     path = writer_path if IS_CONTROL else start_reader(cluster)[0]
+    if variant == "beside-other-open":
+        os.open(path / "file", os.O_RDONLY)
     error = run_program("env", "-C", path, program, check=False).returncode
+    assert error in (0, errno.EOVERFLOW)
     check_outcome(error == 0, f"expected open to succeed, got errno {error}")

@@ -182,6 +182,10 @@ def test_clean_unmount_fails_during_trim():
     check_outcome(not any(exit_statuses), summary)
 
 
+def get_cached_size(descriptor):
+    return struct.unpack("i", fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)))[0]
+
+
 @pytest.mark.parametrize("variant", ["terminate", "kill"])
 def test_ending_mount_reports_huge_file_size(variant):
     """K149, K302: processes ask for the size of an open file in a loop while the mount is
@@ -211,13 +215,27 @@ def test_ending_mount_reports_huge_file_size(variant):
         wrong_answers += filter(None, [client.stdout.read() for client in clients])
         mount.wait(40)
         # This is the size that a call returns if it was delayed after its check of the attributes.
-        (cached_size,) = struct.unpack("i", fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4)))
+        cached_size = get_cached_size(descriptor)
         wrong_answers += [f"FIONREAD {cached_size}"] * (cached_size != 8192 and not IS_CONTROL)
     summary = (
         f"expected 8192 or an error, got {len(wrong_answers)} wrong sizes in {round_count} stops:"
         f" {sorted(set(wrong_answers))}"
     )
     check_outcome(not wrong_answers, summary)
+
+
+def test_fenced_mount_raises_cached_size():
+    """K302: a mount with an open file is fenced. FIONREAD returns the size that lseek or fstat
+    would, if it were preempted after its check of the attributes. Control: no fence."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, _ = start_mount(cluster, "writer")
+    write_and_sync(path / "table", b"x" * 8192)
+    descriptor = os.open(path / "table", os.O_RDONLY)
+    if not IS_CONTROL:
+        Volume(is_writer=True).close_volume()
+    has_changed = poll_until(lambda: get_cached_size(descriptor) != 8192, 1 if IS_CONTROL else 30)
+    check_outcome(not has_changed, f"expected a size of 8192, got {get_cached_size(descriptor)}")
 
 
 def test_blocked_stderr_prevents_error_exit():
