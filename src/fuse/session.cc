@@ -226,6 +226,7 @@ Task<> FuseSession::ReceiveRequests(IoThread& thread, fuse_session* session, Pro
       dispatcher_->StartRequest(session, buffer.value);
     }
   } while (result > 0 || result == -EAGAIN || result == -EINTR);
+  if (result == -ECONNABORTED) result = 0;  // The unmount has overlapped the receipt of a request.
   is_unmounted_ |= result == 0;
   if (stop.IsSet()) co_return;
   stop.Set(result == 0 ? Status() : Status::FromErrno(-result, "cannot receive a FUSE request"));
