@@ -36,6 +36,8 @@ The block map had lost before ([store-design](store-design.md)).
 - **That checking one layer's size every 10 s is enough.** The simulator found a truncated layer that stayed for too long. It is now 15 layers.
 - **That replaying old records over a copied layer is harmless, as under C4.** A forced recovery can stop that replay halfway. The head then had
   older blocks with a `seq` below the layer's, which copies skipped, so the replicas differed. Such records no longer reach the head.
+- **That an unreadable table page only has to count as changed (K590).** Its run had `seq` zero. If the merge's next read succeeded, it stored the span with that `seq`, and
+  every later copy skipped it. One of 3,000 seeds with clones showed a rebuilt replica that lacked the blocks. The run now has the page's bound.
 
 ## Measurements
 

@@ -66,7 +66,7 @@ Task<Result<std::vector<BlockRun>>> Image::ListChangedRuns(ByteRange range, Chan
   if (owner == nullptr || owner->number_ < filter.first_number) co_return runs;
   auto loaded = co_await owner->LoadPage(page_index);
   if (loaded.status().code() == StatusCode::kIoError) {
-    runs.push_back({.range = range, .has_data = true});
+    runs.push_back({range, owner->summary_.GetSeqBound(page_index), /*has_data=*/true});
     co_return runs;
   }
   CLEAT_CO_ASSIGN_OR_RETURN(const auto page, std::move(loaded));

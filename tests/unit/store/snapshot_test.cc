@@ -223,6 +223,34 @@ TEST_F(LayerTest, MergeDoesNotUncoverOldBlockUnderDamagedOne) {
   EXPECT_TRUE(Read({kBlockBytes, kMiB - kBlockBytes}) == new_bytes_.substr(kBlockBytes));
 }
 
+TEST_F(LayerTest, BlocksThatAreMergedAfterATableReadErrorAreCopied) {
+  Write(0, old_bytes_);
+  const SnapshotId deleted_id = TakeSnapshot();
+  Write(0, new_bytes_);
+  const SnapshotId id = TakeSnapshot();
+  RunCheckpoint();
+  Restart();
+  SimulatedDrive& drive = store_.GetDrive();
+  bool has_failed = false;
+  drive.SetFilter([&](const DiskOperation& operation) {
+    if (operation.type != DiskOperationType::kRead) return false;
+    const bool fails =
+        operation.file_name.ends_with(".1.image") && !std::exchange(has_failed, true);
+    drive.GetOptions().read_error_probability = fails ? 1 : 0;
+    return false;
+  });
+  DeleteSnapshot(deleted_id);
+  RunUntilIdle();
+  drive.SetFilter(nullptr);
+  ASSERT_TRUE(has_failed);
+  ASSERT_EQ(store_.CountImageFiles(), 1);
+  TestStore target_store(simulation_, store_.GetOptions());
+  const std::shared_ptr<StoredReplica> target = target_store.StartReplica(kChunk);
+  CopyTo(*target);
+  const auto bytes = Await(target->GetSnapshotReader().Read(id, {0, kMiB}, WorkClass::kForeground));
+  EXPECT_TRUE(bytes.ok() && bytes->view() == new_bytes_);
+}
+
 TEST_F(LayerTest, ReplicaIsLostWithLayerOrItsSummary) {
   Write(0, old_bytes_);
   TakeSnapshot();
