@@ -222,6 +222,8 @@ inline constexpr uint64_t kSequentialIoBytes = 512 * kKiB;
 // Work that writes wait for moves this much in each round trip to the disk.
 inline constexpr uint64_t kUrgentBatchBytes = 4 * kMiB;
 inline constexpr size_t kMaxFetchRecords = 2048;
+// Bounds the fetched records in a log's queue that no write quorum needs (journal/fleet-stall.md).
+inline constexpr uint64_t kCatchUpWindowCost = 640 * kKiB;
 // The first timeout of one fetch or one step of a block copy.
 inline constexpr Duration kTransferTimeout = 2s;
 // A replica waits this long for the records that a requested digest covers.

@@ -46,7 +46,7 @@ Task<Status> LogSync::StartEpoch(MergedLog log, StartOptions options) {
       CLEAT_CO_RETURN_IF_ERROR(co_await copier_.CopyImage());
     } else if (std::vector<Record> noops = MakeNoops(replica_.GetChunk(), log, absent);
                !noops.empty()) {
-      CLEAT_CO_RETURN_IF_ERROR(co_await StageRecords(replica_, std::move(noops)));
+      CLEAT_CO_RETURN_IF_ERROR(co_await StageRecords(session_, std::move(noops)));
     } else if (!absent.empty()) {
       CLEAT_COVER("start_fetched_records");
       CLEAT_CO_RETURN_IF_ERROR(co_await ObtainRecords(absent, /*is_staged=*/true));
@@ -119,7 +119,8 @@ Task<Status> LogSync::ObtainRecords(LogRuns missing, bool is_staged) {
 
 Task<Status> LogSync::ObtainRecordsAboveFloor(LogRuns missing, bool is_staged) {
   ShardContext& context = replica_.GetContext();
-  Semaphore::Permit permit = co_await context.partial_fetches.Acquire();
+  Semaphore& fetches = session_.IsUrgent() ? session_.GetBudget().fetches : context.partial_fetches;
+  Semaphore::Permit permit = co_await fetches.Acquire();
   Status status;
   std::vector<Record> records;
   for (uint64_t payload_bytes = 0;
@@ -152,7 +153,7 @@ Task<Status> LogSync::StoreRecords(std::vector<Record> records, bool is_staged) 
     if (records.empty()) co_return Status(StatusCode::kNoSpace, "the disk is full");
   }
   const auto store_records = is_staged ? StageRecords : LogFetchedRecords;
-  CLEAT_CO_RETURN_IF_ERROR(co_await store_records(replica_, std::move(records)));
+  CLEAT_CO_RETURN_IF_ERROR(co_await store_records(session_, std::move(records)));
   session_.RecordStep();
   co_return Status();
 }

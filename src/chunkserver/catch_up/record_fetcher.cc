@@ -4,6 +4,7 @@
 #include "base/tuning.h"
 #include "chunkserver/catch_up/peer_service.h"
 #include "rpc/disk_latency.h"
+#include "scheduling/cost_model.h"
 
 namespace cleat {
 namespace {
@@ -13,13 +14,26 @@ bool HasRoomFor(const Store& store, const Record& record, bool uses_reserve) {
                       : store.CheckCapacity(record.payload.size(), /*extends_prefix=*/false).ok();
 }
 
-// Appends the first records, as many as the log has room for, with or without its reserve.
-Task<Status> AppendRecords(Replica& replica, std::vector<Record> records, bool uses_reserve) {
+Task<Status> AppendRecord(RecordLog& log, Record record, Semaphore::Permit /*permit*/) {
+  co_return co_await log.Append(std::move(record));
+}
+
+// Appends the first records, as many as the log has room for, with or without its reserve. Unless
+// `session` is urgent, they yield to the records of other chunks, whose quorums may need this disk.
+Task<Status> AppendRecords(const SyncSession& session, std::vector<Record> records,
+                           bool uses_reserve) {
+  Replica& replica = session.GetReplica();
   std::vector<Task<Status>> appends;
   appends.reserve(records.size());
   for (Record& record : records) {
+    Semaphore::Permit permit;
+    if (!session.IsUrgent()) {
+      record.work_class = WorkClass::kRepair;
+      permit =
+          co_await replica.GetContext().catch_up_window.Acquire(GetCost(record.payload.size()));
+    }
     if (!HasRoomFor(replica.GetContext().store, record, uses_reserve)) break;
-    appends.push_back(replica.GetRecordLog().Append(std::move(record)));
+    appends.push_back(AppendRecord(replica.GetRecordLog(), std::move(record), std::move(permit)));
   }
   if (appends.empty()) {
     const bool is_full = replica.GetContext().store.IsLowOnSpace();
@@ -86,16 +100,18 @@ Task<Result<std::vector<Record>>> FetchRecords(SyncSession& session, LogRuns run
 
 // Records that wait for a start cannot be checkpointed. If they filled the log, two replicas could
 // each wait for the space that the other's start would free.
-Task<Status> StageRecords(Replica& replica, std::vector<Record> records) {
+Task<Status> StageRecords(const SyncSession& session, std::vector<Record> records) {
+  Replica& replica = session.GetReplica();
   const bool fits = HasRoomFor(replica.GetContext().store, records.front(), /*uses_reserve=*/false);
   if (!fits && std::ranges::none_of(records, &Record::is_payload_lost)) {
     const Status status = co_await replica.GetStored().GetOverflowLog().StageOutsideLog(records);
     if (status.code() != StatusCode::kNoSpace) co_return status;
   }
-  co_return co_await AppendRecords(replica, std::move(records), /*uses_reserve=*/!fits);
+  co_return co_await AppendRecords(session, std::move(records), /*uses_reserve=*/!fits);
 }
 
-Task<Status> LogFetchedRecords(Replica& replica, std::vector<Record> records) {
+Task<Status> LogFetchedRecords(const SyncSession& session, std::vector<Record> records) {
+  Replica& replica = session.GetReplica();
   if (!replica.GetContext()
            .store.CheckCapacity(records.front().payload.size(), /*extends_prefix=*/true)
            .ok() &&
@@ -104,7 +120,7 @@ Task<Status> LogFetchedRecords(Replica& replica, std::vector<Record> records) {
     co_return Status();
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await WaitForLogSpace(replica, records.front().payload.size()));
-  co_return co_await AppendRecords(replica, std::move(records), /*uses_reserve=*/true);
+  co_return co_await AppendRecords(session, std::move(records), /*uses_reserve=*/true);
 }
 
 }  // namespace cleat

@@ -100,6 +100,7 @@ struct ShardContext {
   TransferBudget background_transfers{Semaphore(kBackgroundDepth)};
   TransferBudget urgent_transfers{Semaphore(kUrgentDepth)};
   Semaphore partial_fetches{kUrgentDepth};
+  Semaphore catch_up_window{kCatchUpWindowCost};
   Semaphore verify_steps{kBackgroundDepth};
   Semaphore scrubs{1};
   Semaphore handovers{kMaxConcurrentHandovers};
