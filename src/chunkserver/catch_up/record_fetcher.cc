@@ -29,11 +29,8 @@ Task<Status> AppendRecords(const SyncSession& session, std::vector<Record> recor
     Semaphore::Permit permit;
     if (!session.IsUrgent()) {
       record.work_class = WorkClass::kRepair;
-      ShardContext& context = replica.GetContext();
-      const Instant deadline = context.Now() + kStallTimeout;
-      while (!session.IsUrgent() && context.Now() < deadline && context.DeferLaggingRecord()) {
-        co_await Sleep(context.runtime.clock, kRequestTickInterval);
-      }
+      permit =
+          co_await replica.GetContext().catch_up_window.Acquire(GetCost(record.payload.size()));
     }
     if (!HasRoomFor(replica.GetContext().store, record, uses_reserve)) break;
     appends.push_back(AppendRecord(replica.GetRecordLog(), std::move(record), std::move(permit)));

@@ -157,7 +157,8 @@ bool Follower::IsWithinDistance(const RecordHeader& header) const {
 Status Follower::CheckCapacity(const Record& record) {
   if (!record.payload.empty() && !sync_.MayLogPayloads()) return Status(StatusCode::kNoSpace);
   const ReplicaState& state = replica_.GetState();
-  if (replica_.GetStableSeq() > state.contiguous_seq && replica_.GetContext().DeferLaggingRecord()) {
+  if (replica_.GetStableSeq() > state.contiguous_seq &&
+      replica_.GetContext().store.GetStats().log_queue_delay > kMaxLaggingQueueDelay) {
     return Status(StatusCode::kUnavailable);
   }
   // Checkpoints are suspended during a copy, but a partial replica frees log space without them.
@@ -347,11 +348,7 @@ void Follower::SendStatus(Channel& channel, Seq durable_seq) {
   status.is_blocked_by_damage = sync_.IsBlockedByDamage();
   // Its prefix may pass the floor before that is durable, and must not count as complete (P1).
   if (floor_task_.IsRunning()) status.is_partial = 1;
-  const ShardContext& context = replica_.GetContext();
-  Duration disk_latency = context.store.GetStats().backlog_write_latency;
-  if (context.lagging_deferral_time > context.Now() - kStallTimeout) {
-    disk_latency += kMaxLaggingQueueDelay;
-  }
+  const Duration disk_latency = replica_.GetContext().store.GetStats().backlog_write_latency;
   SendNotification(channel, kStatus,
                    {.body = status, .trailer = EncodeDiskLatency(disk_latency), .is_urgent = true});
 }

@@ -48,17 +48,8 @@ void ServingPrimary::Submit(Submission&& submission, ClientReply reply) {
                         reply = std::move(reply)](const Result<Acknowledgment>& result) mutable {
     if (!result.ok()) return reply.SendStatus(result.status());
     // Only the other requests are subject to the client's congestion window.
-    Duration fastest = Duration::max();
-    Duration slowest{};
-    for (const ReplicaGroup::Link& voter : group_.GetVoters()) {
-      if (!voter->IsResponsive(context_.Now())) continue;
-      slowest = std::max(slowest, voter->GetProbeLatency());
-      if (voter->IsInSync()) fastest = std::min(fastest, voter->GetProbeLatency());
-    }
-    const Duration latency = reply.RequestsPriority()
-                                 ? Duration()
-                                 : group_.GetQuorumDiskLatency(context_.Now()) +
-                                       std::min({fastest, slowest, kMaxPathLatency});
+    const Duration latency =
+        reply.RequestsPriority() ? Duration() : group_.GetQuorumDiskLatency(context_.Now());
     reply.SendResponse(
         Packet<WriteResponse>{{latency, result->epoch, result->seq, result->prefix_seq}});
   };

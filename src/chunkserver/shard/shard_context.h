@@ -58,12 +58,6 @@ struct ShardContext {
     }
     return disk_latency;
   }
-  // Whether a record that no write quorum needs must wait for the log's queue.
-  bool DeferLaggingRecord() {
-    if (store.GetStats().log_queue_delay <= kMaxLaggingQueueDelay) return false;
-    lagging_deferral_time = Now();
-    return true;
-  }
   // Rises with each write to the log or to an image.
   uint64_t GetStoreProgress() const {
     const StoreStats stats = store.GetStats();
@@ -91,7 +85,6 @@ struct ShardContext {
   bool is_disk_stalled = false;                      // See StallDetectingDisk.
   Duration disk_latency{};                           // See SampleDiskLatency.
   Instant disk_latency_expiry = Instant::min();
-  Instant lagging_deferral_time = Instant::min();
   ShardCounters metrics;
 
   BatchQueue acknowledgments{runtime};  // Of the followers that have new durable records.
