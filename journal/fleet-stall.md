@@ -33,6 +33,7 @@ The last two columns are the slowest write of a loaded client, which includes it
 | **Repair class and a window**; the same limit | 1,500 | 54 | 25 | 4.3 |
 
 - Waiting for a short queue keeps the queue at 150 ms. That is above the clients' target, so their windows shrank, and at the threshold where appends are dropped.
+- The three losing designs are in 8b03f61e, and 45721cca removes them.
 - The two rows with higher targets are flawed: I created the volumes before every server had joined, which overloaded the rest. Higher targets also lengthened every queue, so more followers lagged.
 - `SlowBackupTest` has the case in the simulator. A needed write took 1,406 ms before. The class alone brings that under 100 ms, and the wait alone changes nothing.
 
