@@ -1,7 +1,8 @@
 # K532, K535: a restore lost a snapshot's size, and an import's guard
 
 **Symptom.** A snapshot that a metadata restore listed as `recovered-ID` had the volume's present size (K532). The guard of an unfinished
-import came back under such a name, or was deleted by a forced recovery, so clients could open the partly imported volume (K535). A reader that was already open could read it too (K610).
+import came back under such a name, or was deleted by a forced recovery, so clients could open the partly imported volume (K535). A reader that was already open could read it too (K610),
+and `snapshot delete` removed the guard (K611), which it now refuses.
 
 **Cause.** The chunks knew only which snapshot IDs were live.
 

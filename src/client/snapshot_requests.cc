@@ -35,6 +35,12 @@ Task<Status> DeleteSnapshot(ControllerClient& controllers, std::string volume_na
   if (snapshot == list.snapshots().end()) {
     co_return Status(StatusCode::kNotFound, "snapshot {}@{} does not exist", volume_name, name);
   }
+  if (name.starts_with(kImportSnapshotName)) {
+    co_return Status(StatusCode::kConflict,
+                     "snapshot {}@{} guards a partly imported volume; repeat `cleat snapshot "
+                     "import`, or delete the volume",
+                     volume_name, name);
+  }
   proto::DeleteSnapshotRequest request;
   request.set_volume_id(list.volume_id());
   request.set_snapshot_id(snapshot->snapshot_id());

@@ -110,6 +110,8 @@ def test_unfinished_import_is_replaced(shared_cluster, source, directory, is_kil
         for arguments in [("nbd", copy, "--read-only", "--socket", directory / "socket"),
                           ("mkfs", copy, "--force"), ("snapshot", "create", copy, "other")]:
             assert "has not finished" in cluster.get_error(*arguments)
+        assert "partly imported" in cluster.get_error(
+            "snapshot", "delete", copy, "unfinished-import")
         cluster.run("snapshot", "import", source.incremental, copy)
     assert importer.returncode != 0
     assert list_snapshot_names(cluster, copy) == ["first", "second"]
