@@ -182,6 +182,18 @@ proto::ForcedRecoveryPlan::Chunk PlanMergeWithout(const ChunkState& chunk, uint8
   return entry;
 }
 
+// X9. A volume never shrinks, so the earlier snapshots end before `chunk` too. Zero if none does.
+SnapshotId FindLastSnapshotWithoutChunk(const proto::VolumeRecord& volume,
+                                        const ChunkState& chunk) {
+  SnapshotId id = 0;
+  for (const proto::Snapshot& snapshot : volume.snapshots()) {
+    if (IsPending(snapshot) || snapshot.size_bytes() > chunk.record.chunk.index * kChunkBytes)
+      break;
+    id = snapshot.snapshot_id();
+  }
+  return id;
+}
+
 // X9. Lists the snapshots after `intact_id` in `plan`. Returns the volume's record without them, if
 // that differs. Restored metadata may lack snapshots.
 std::optional<proto::VolumeRecord> PlanSnapshotLoss(const ClusterState& state,
@@ -215,7 +227,9 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(
   const auto limit_snapshots = [&](const ChunkState& chunk, std::span<const ReplicaId> sources) {
     if (!accepted.empty() && !accepted.contains(chunk.record.chunk.index)) return;
     if (CLEAT_MUTATION("forced_recovery_keeps_snapshots")) return;
-    intact_snapshot_id = std::min(intact_snapshot_id, survey.FindIntactSnapshotId(chunk, sources));
+    const SnapshotId id = std::max(survey.FindIntactSnapshotId(chunk, sources),
+                                   FindLastSnapshotWithoutChunk(volume.record, chunk));
+    intact_snapshot_id = std::min(intact_snapshot_id, id);
   };
   for (ChunkState& chunk : volume.chunks) {
     if (!IsRecoverable(verifier, chunk)) continue;

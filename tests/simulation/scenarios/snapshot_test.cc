@@ -225,6 +225,37 @@ TEST_F(SnapshotTest, ForcedRecoveryDeletesTheSnapshotsThatTheSurvivorLacks) {
   CheckSnapshots();
 }
 
+// K602. The chunk that the resize adds has no marker of the snapshot.
+TEST_F(SnapshotTest, ForcedRecoveryKeepsTheSnapshotsThatEndBeforeTheChunk) {
+  volume->may_lose_writes = true;
+  AuditForcedRecoveries(*cluster, *volume);
+  const SnapshotId id = WriteAndCreateSnapshot();
+  DropMarkers();
+  proto::ResizeVolumeRequest resize;
+  resize.set_name(volume->name);
+  resize.set_size_bytes(3 * kChunkBytes);
+  ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().Call(kResizeVolume, resize)).status()));
+  simulation.RunFor(5s);
+  for (Node* node : FindBackups()) {
+    node->machine.LosePower();
+    node->ReplaceDisk();
+    cluster->StartNode(*node);
+  }
+  simulation.RunFor(12s);
+  proto::ForceRecoveryRequest request;
+  request.set_name(volume->name);
+  request.set_volume_id(volume->id.value);
+  for (const uint64_t index : {0, 1, 2}) request.add_chunk_indexes(index);
+  const auto plan = cluster->RunTask(GetAdministrator().Call(kForceRecovery, request));
+  ASSERT_TRUE(IsOk(plan.status()));
+  ASSERT_EQ(plan->chunks_size(), 3);
+  cluster->SetMessageFilter(nullptr);
+  writer_ = &OpenClient(AccessMode::kWriter);
+  const SnapshotId last_id = WriteAndCreateSnapshot();
+  EXPECT_EQ(ListSnapshotIds(), (std::vector{id, last_id}));
+  CheckSnapshots();
+}
+
 class ImportGuardTest : public SnapshotTest {
  protected:
   void SetUp() override { StartVolume(); }
