@@ -3,6 +3,8 @@
 #include <absl/container/inlined_vector.h>
 #include <fcntl.h>
 
+#include "base/crc32c.h"
+
 namespace cleat::file_service {
 namespace {
 
@@ -26,6 +28,22 @@ Task<> ContentOperations::CopyInSlices(std::string_view source, char* destinatio
   }
 }
 
+// A commit of another channel then waits for one slice, and not for a whole burst or large write.
+Task<cleatfs::Payload> ContentOperations::CopyPayload(std::string_view shared_bytes,
+                                                      bool is_serial) {
+  const Buffer data = Buffer::Allocate(shared_bytes.size());
+  uint32_t crc = 0;
+  for (size_t start = 0; start < data.size(); start += kMaxSmallPayloadBytes) {
+    if ((!is_serial && cleatfs::HasSwitch('b')) || data.size() > kMaxSmallPayloadBytes) {
+      co_await executor_.WaitForSlice(WorkClass::kBacklog);
+    }
+    std::ranges::copy(shared_bytes.substr(start, kMaxSmallPayloadBytes), data.data() + start);
+    if (cleatfs::HasSwitch('c')) crc = ComputeCrc32c(data.view().substr(start, kMaxSmallPayloadBytes), crc);
+  }
+  co_return {data,
+             {cleatfs::HasSwitch('c') ? std::optional(crc) : std::nullopt, is_serial || !cleatfs::HasSwitch('s')}};
+}
+
 Task<Reply> ContentOperations::Read(InodeNumber number, uint64_t offset, Buffer shared_data) {
   const ByteRange range = {std::min(offset, cleatfs::kMaxFileBytes), shared_data.size()};
   co_await order_.WaitForChanges(number, range);
@@ -46,7 +64,7 @@ Task<Reply> ContentOperations::Read(InodeNumber number, uint64_t offset, Buffer 
 }
 
 Task<Reply> ContentOperations::Write(InodeNumber number, std::optional<uint64_t> offset,
-                                     Buffer shared_data) {
+                                     Buffer shared_data, bool is_serial) {
   cleatfs::Writer& writer = *mount_.GetWriter();
   ByteRange range = {offset.value_or(0), shared_data.size()};
   if (!range.FitsWithin(cleatfs::kMaxFileBytes)) co_return {EFBIG};
@@ -59,8 +77,8 @@ Task<Reply> ContentOperations::Write(InodeNumber number, std::optional<uint64_t>
     }
     for (uint64_t start = range.offset; start < range.end() && error == 0;) {
       const uint64_t length = GetPartBytes(start, range.end() - start);
-      Buffer part = Buffer::Allocate(length);
-      co_await CopyInSlices(shared_data.view().substr(start - range.offset, length), part.data());
+      cleatfs::Payload part =
+          co_await CopyPayload(shared_data.view().substr(start - range.offset, length), is_serial);
       error = co_await writer.Write(number, start, std::move(part));
       start += length;
     }

@@ -23,9 +23,9 @@ class ContentOperations {
   }
 
   Task<Reply> Read(cleatfs::InodeNumber number, uint64_t offset, Buffer shared_data);
-  // Appends if there is no `offset`.
-  Task<Reply> Write(cleatfs::InodeNumber number, std::optional<uint64_t> offset,
-                    Buffer shared_data);
+  // Appends if there is no `offset`. `is_serial` is as in WriteOptions.
+  Task<Reply> Write(cleatfs::InodeNumber number, std::optional<uint64_t> offset, Buffer shared_data,
+                    bool is_serial);
   Task<Errno> Truncate(cleatfs::InodeNumber number, uint64_t size_bytes, PendingChange change);
   Task<Errno> Allocate(cleatfs::InodeNumber number, uint32_t mode, ByteRange range);
   // Completes when the metadata reflects the earlier changes of the file.
@@ -37,6 +37,7 @@ class ContentOperations {
   Task<Errno> RunChange(cleatfs::InodeNumber number, PendingChange change,
                         Callback<Task<Errno>()> start_change);
   Task<> CopyInSlices(std::string_view source, char* destination);
+  Task<cleatfs::Payload> CopyPayload(std::string_view shared_bytes, bool is_serial);
 
   cleatfs::Mount& mount_;
   Executor& executor_;

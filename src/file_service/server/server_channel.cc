@@ -9,13 +9,28 @@ namespace cleat::file_service {
 
 Task<Status> ServerChannel::ServeRequests() {
   Status status;
-  while (status.ok()) {
-    co_await thread_.WaitForDescriptor(socket_fd_, POLLIN);
+  for (bool was_answered_at_once = false; status.ok();) {
+    if (was_answered_at_once) co_await PollRing();
+    if (!was_answered_at_once || !HasRequest()) {
+      memory_->rings.requests.needs_notification = 1;
+      co_await (HasRequest() ? thread_.GetRuntime().executor.WaitForSlice(WorkClass::kBacklog)
+                             : thread_.WaitForDescriptor(socket_fd_, POLLIN));
+    }
     if (!ReceiveNotifications()) break;
+    const uint64_t reply_count = reply_count_;
     status = StartRequests();
+    was_answered_at_once = reply_count_ > reply_count && cleatfs::HasSwitch('p');
   }
   while (reply_count_ < request_count_) co_await became_idle_.Wait();
   co_return status;
+}
+
+Task<> ServerChannel::PollRing() {
+  Runtime& runtime = thread_.GetRuntime();
+  const Instant deadline = runtime.clock.Now() + 50us;
+  do {
+    co_await runtime.executor.WaitForSlice(WorkClass::kBacklog);
+  } while (!HasRequest() && runtime.clock.Now() < deadline);
 }
 
 // The end of the socket follows its last byte, and must be seen before the ring is read (L3).
@@ -31,7 +46,6 @@ bool ServerChannel::ReceiveNotifications() const {
 
 Status ServerChannel::StartRequests() {
   Ring<Request>& ring = memory_->rings.requests;
-  ring.needs_notification = 1;
   const uint64_t entry_count = ring.entry_count;
   if (entry_count < request_count_ || entry_count - reply_count_ > depth_) {
     return {StatusCode::kInvalidArgument, "request count {} after {} replies exceeds the depth {}",
@@ -53,10 +67,11 @@ Status ServerChannel::StartRequests() {
 
 Task<> ServerChannel::RunRequest(Request request) {
   const auto [data_offset, data_bytes] = request.data_range;
-  if (request_count_++ == reply_count_) ++busy_channel_count_;
+  const bool is_serial = request_count_++ == reply_count_;
+  if (is_serial) ++busy_channel_count_;
   active_data_bytes_ += data_bytes;
   Buffer shared_data({memory_, memory_->data.data() + data_offset}, data_bytes);
-  Reply reply = co_await session_.ExecuteRequest(request, std::move(shared_data));
+  Reply reply = co_await session_.ExecuteRequest(request, std::move(shared_data), is_serial);
   reply.tag = request.tag;
   active_data_bytes_ -= data_bytes;
   memory_->rings.allows_polling.store(busy_channel_count_ <= GetMaxSpinningThreadCount(),

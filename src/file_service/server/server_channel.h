@@ -24,6 +24,8 @@ class ServerChannel {
   Task<Status> ServeRequests();
 
  private:
+  bool HasRequest() const { return memory_->rings.requests.entry_count != request_count_; }
+  Task<> PollRing();
   // Returns false if the socket has ended.
   bool ReceiveNotifications() const;
   Status StartRequests();

@@ -50,10 +50,10 @@ Reply ListEntries(const cleatfs::Metadata& metadata, const cleatfs::Inode& direc
 
 }  // namespace
 
-Task<Reply> Session::ExecuteRequest(Request request, Buffer shared_data) {
+Task<Reply> Session::ExecuteRequest(Request request, Buffer shared_data, bool is_serial) {
   Reply reply;
   if (request.operation >= Operation::kClose) {
-    reply = co_await ExecuteFileRequest(request, std::move(shared_data));
+    reply = co_await ExecuteFileRequest(request, std::move(shared_data), is_serial);
   } else if (request.operation >= Operation::kStatPath) {
     const bool is_writer = mount_.GetWriter() != nullptr;
     reply = co_await ExecutePathRequest(request, std::move(shared_data));
@@ -163,7 +163,7 @@ FileCapability Session::MakeCapability(cleatfs::InodeNumber number, int64_t flag
   return capability;
 }
 
-Task<Reply> Session::ExecuteFileRequest(Request request, Buffer shared_data) {
+Task<Reply> Session::ExecuteFileRequest(Request request, Buffer shared_data, bool is_serial) {
   if (request.operation > Operation::kListDirectory) co_return {ENOSYS};
   const auto entry = open_files_.find(request.handle);
   if (entry == open_files_.end()) co_return {EBADF};
@@ -196,11 +196,12 @@ Task<Reply> Session::ExecuteFileRequest(Request request, Buffer shared_data) {
       co_return {StoreResult(MakeStat(metadata, file->number), shared_data)};
     }
     default:
-      co_return co_await ChangeFile(request, *file, std::move(shared_data));
+      co_return co_await ChangeFile(request, *file, std::move(shared_data), is_serial);
   }
 }
 
-Task<Reply> Session::ChangeFile(Request request, const OpenedFile& file, Buffer shared_data) {
+Task<Reply> Session::ChangeFile(Request request, const OpenedFile& file, Buffer shared_data,
+                                bool is_serial) {
   if ((file.flags & O_ACCMODE) == O_RDONLY) co_return {EBADF};
   if (GetWriter(request) == nullptr) co_return {EROFS};
   ContentOperations& contents = service_.contents;
@@ -214,7 +215,7 @@ Task<Reply> Session::ChangeFile(Request request, const OpenedFile& file, Buffer 
   CLEAT_CHECK(request.operation == Operation::kWrite);
   std::optional<uint64_t> offset;
   if ((file.flags & O_APPEND) == 0) offset = request.range.offset;
-  co_return co_await contents.Write(file.number, offset, std::move(shared_data));
+  co_return co_await contents.Write(file.number, offset, std::move(shared_data), is_serial);
 }
 
 }  // namespace cleat::file_service

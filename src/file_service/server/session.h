@@ -23,13 +23,14 @@ class Session {
   Session(ServiceState& service, UserIdentity user) : service_(service), user_(std::move(user)) {}
 
   // `request` is untrusted, and `shared_data`, which is its data, may change at any time (L1).
-  Task<Reply> ExecuteRequest(Request request, Buffer shared_data);
+  Task<Reply> ExecuteRequest(Request request, Buffer shared_data, bool is_serial = true);
 
  private:
   Task<Reply> ExecuteMountRequest(Request request, Buffer shared_data);
   Task<Reply> ExecutePathRequest(Request request, Buffer shared_data);
-  Task<Reply> ExecuteFileRequest(Request request, Buffer shared_data);
-  Task<Reply> ChangeFile(Request request, const OpenedFile& file, Buffer shared_data);
+  Task<Reply> ExecuteFileRequest(Request request, Buffer shared_data, bool is_serial);
+  Task<Reply> ChangeFile(Request request, const OpenedFile& file, Buffer shared_data,
+                         bool is_serial);
   Task<Errno> Promote();
   // `shared_data` receives the FileCapability.
   Reply AddOpenFile(OpenResult result, const Buffer& shared_data);
