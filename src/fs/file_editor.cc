@@ -140,9 +140,9 @@ Task<Errno> FileEditor::RunAllocatingChange(InodeNumber number, DataChange chang
   }
 }
 
-Task<Errno> FileEditor::Write(InodeNumber number, uint64_t offset, Payload payload) {
+Task<Errno> FileEditor::Write(InodeNumber number, uint64_t offset, Buffer data, bool is_serial) {
   co_return co_await RunAllocatingChange(
-      number, [&] { return StartWrite(number, offset, payload); }, {offset, payload.bytes.size()});
+      number, [&] { return StartWrite(number, offset, data, is_serial); }, {offset, data.size()});
 }
 
 Task<bool> FileEditor::LacksClusterSpace(InodeNumber number, ByteRange range) {
@@ -155,8 +155,8 @@ Task<bool> FileEditor::LacksClusterSpace(InodeNumber number, ByteRange range) {
   co_return false;
 }
 
-Task<Errno> FileEditor::StartWrite(InodeNumber number, uint64_t offset, const Payload& payload) {
-  const Buffer& data = payload.bytes;
+Task<Errno> FileEditor::StartWrite(InodeNumber number, uint64_t offset, const Buffer& data,
+                                   bool is_serial) {
   const ByteRange range = {offset, data.size()};
   if (const Errno error = CheckFileRange(number, range); error != 0 || range.empty()) {
     co_return error;
@@ -167,7 +167,7 @@ Task<Errno> FileEditor::StartWrite(InodeNumber number, uint64_t offset, const Pa
   const ByteRange overwritten =
       range.Intersect({0, last_unit.empty() ? inode.attributes.size_bytes : last_unit.offset});
   if (!(co_await inodes_.InvalidateFormerSizes(number, overwritten)).ok()) co_return EIO;
-  if (last_unit.empty()) co_return co_await SendWrite(number, offset, payload);
+  if (last_unit.empty()) co_return co_await SendWrite(number, offset, data, is_serial);
 
   const ReadResult old = co_await file_system_.Read(number, last_unit);
   if (old.error != 0) co_return old.error;
@@ -177,17 +177,16 @@ Task<Errno> FileEditor::StartWrite(InodeNumber number, uint64_t offset, const Pa
   if (data.view()
           .substr(overlap_offset - offset)
           .starts_with(old.data.view().substr(prefix.size()))) {
-    co_return co_await SendWrite(number, offset, payload);
+    co_return co_await SendWrite(number, offset, data, is_serial);
   }
   const Buffer merged = Buffer::Allocate(prefix.size() + data.size());
   std::ranges::copy(data.view(), std::ranges::copy(prefix, merged.data()).out);
-  co_return co_await SendWrite(number, offset - prefix.size(),
-                               {merged, {.is_serial = payload.options.is_serial}}, last_unit);
+  co_return co_await SendWrite(number, offset - prefix.size(), merged, is_serial, last_unit);
 }
 
-Task<Errno> FileEditor::SendWrite(InodeNumber number, uint64_t offset, const Payload& payload,
-                                  ByteRange relocated_unit) {
-  const ByteRange range = {offset, payload.bytes.size()};
+Task<Errno> FileEditor::SendWrite(InodeNumber number, uint64_t offset, const Buffer& data,
+                                  bool is_serial, ByteRange relocated_unit) {
+  const ByteRange range = {offset, data.size()};
   const Inode& inode = metadata_.GetInode(number);
   const bool has_holes = !inode.extents.FindHoles(range).empty();
   const bool changes_metadata = has_holes || range.end() > inode.attributes.size_bytes;
@@ -234,8 +233,8 @@ Task<Errno> FileEditor::SendWrite(InodeNumber number, uint64_t offset, const Pay
   AppendExtents(parts, reserved, range);
   for (const Extent& part : parts) {
     queue_.StartWrite(part.volume_range.offset,
-                      payload.Slice(part.file_offset - offset, part.volume_range.length),
-                      {.inode = number, .journal = changes_metadata});
+                      data.Slice(part.file_offset - offset, part.volume_range.length),
+                      {.inode = number, .journal = changes_metadata}, is_serial);
   }
   if (changes_metadata) {
     Attributes attributes = MakeModifiedAttributes(inode, range.end());

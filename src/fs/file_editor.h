@@ -29,7 +29,7 @@ class FileEditor {
         inodes_(inodes),
         holes_(holes) {}
 
-  Task<Errno> Write(InodeNumber number, uint64_t offset, Payload payload);
+  Task<Errno> Write(InodeNumber number, uint64_t offset, Buffer data, bool is_serial);
   Task<Errno> Allocate(InodeNumber number, ByteRange range, bool keep_size);
   Task<Errno> PunchHole(InodeNumber number, ByteRange range);
   Task<Errno> ChangeAttributes(InodeNumber number, AttributeChanges changes);
@@ -48,10 +48,9 @@ class FileEditor {
                                   ByteRange checked_range = {});
   // Whether a write of `range` would go to a chunk that is known to be full.
   Task<bool> LacksClusterSpace(InodeNumber number, ByteRange range);
-  Task<Errno> StartWrite(InodeNumber number, uint64_t offset, const Payload& payload);
-  // Writes in place, except that `relocated_unit` gets new space (F5). `payload` covers its old
-  // bytes.
-  Task<Errno> SendWrite(InodeNumber number, uint64_t offset, const Payload& payload,
+  Task<Errno> StartWrite(InodeNumber number, uint64_t offset, const Buffer& data, bool is_serial);
+  // Writes in place, except that `relocated_unit` gets new space (F5). `data` covers its old bytes.
+  Task<Errno> SendWrite(InodeNumber number, uint64_t offset, const Buffer& data, bool is_serial,
                         ByteRange relocated_unit = {});
   void CommitAttributes(Transaction& transaction, InodeNumber number, const Attributes& attributes);
   Task<Errno> StartAllocate(InodeNumber number, ByteRange range, bool keep_size);

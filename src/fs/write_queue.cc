@@ -21,9 +21,9 @@ bool IsAllZeros(std::string_view bytes) {
 
 }  // namespace
 
-void WriteQueue::StartWrite(uint64_t offset, const Payload& payload, Dependents dependents) {
+void WriteQueue::StartWrite(uint64_t offset, Buffer data, Dependents dependents, bool is_serial) {
   if (!failure_.ok()) return;
-  const ByteRange range = {offset, payload.bytes.size()};
+  const ByteRange range = {offset, data.size()};
   // Discards commute with each other, so only these need to precede the write.
   for (auto next = deferred_discards_.begin(); next != deferred_discards_.end();) {
     if (const auto discard = next++; discard->range.Overlaps(range)) {
@@ -34,16 +34,15 @@ void WriteQueue::StartWrite(uint64_t offset, const Payload& payload, Dependents 
   const bool overlaps_request = std::ranges::any_of(
       requests_, [range](const Request& request) { return request.range.Overlaps(range); });
   const ByteRange changed =
-      overlaps_request ? range : recent_writes_.FindChangedRange(offset, payload.bytes);
-  RecordChange(range, payload.bytes);
-  auto [data, options] = payload.Slice(changed.offset - offset, changed.length);
+      overlaps_request ? range : recent_writes_.FindChangedRange(offset, data);
+  RecordChange(range, data);
+  data = data.Slice(changed.offset - offset, changed.length);
   if (data.size() >= kMinDiscardedWriteBytes && IsAllZeros(data.view())) data = {};
-  options.is_serial =
-      options.is_serial && std::ranges::none_of(requests_, [&](const Request& other) {
-        return other.has_payload && other.dependents.inode == dependents.inode;
-      });
+  is_serial &= std::ranges::none_of(requests_, [&](const Request& other) {
+    return other.has_payload && other.dependents.inode == dependents.inode;
+  });
   const auto request = requests_.insert(requests_.end(), {changed, dependents, !data.empty()});
-  tasks_.Add(RunRequest(request, std::move(data), options));
+  tasks_.Add(RunRequest(request, std::move(data), {.is_serial = is_serial}));
 }
 
 void WriteQueue::RecordChange(ByteRange range, const Buffer& data) {
@@ -102,16 +101,8 @@ Task<Status> WriteQueue::WriteAndWait(uint64_t offset, Buffer data) {
 
 Task<> WriteQueue::RunRequest(RequestList::iterator request, Buffer data, WriteOptions options) {
   const uint64_t data_bytes = data.size();
-  const Instant start_time = clock_.Now();
-  const size_t other_count = requests_.size() - 1;
-  const bool has_bulk = std::ranges::any_of(
-      requests_, [](const Request& other) { return other.range.length > 128 * kKiB; });
   payload_bytes_ += data_bytes;
   if (failure_.ok()) RecordFailure(co_await SendRequest(request->range, std::move(data), options));
-  static FILE* trace = getenv("CLEAT_TRACE") ? fopen(getenv("CLEAT_TRACE"), "a") : nullptr;
-  if (trace && request->dependents.inode == 2 && data_bytes <= 128 * kKiB)
-    fprintf(trace, "%ld %zu %d\n", static_cast<long>((clock_.Now() - start_time) / 1us),
-            other_count, has_bulk);
   payload_bytes_ -= data_bytes;
   request->completed.NotifyAll();
   requests_.erase(request);

@@ -9,7 +9,6 @@
 #include "client/volume.h"
 #include "fs/data_cache.h"
 #include "fs/discard_scheduler.h"
-#include "fs/payload.h"
 #include "fs/recent_writes.h"
 #include "fs/records.h"
 #include "io/clock.h"
@@ -33,9 +32,9 @@ class WriteQueue {
     volume.DisableWriteCancellation();
   }
 
-  // Omits the ends of `payload` that the volume is known to hold, and sends zeros as a discard. It
-  // is serial only if its inode has no other write in progress.
-  void StartWrite(uint64_t offset, const Payload& payload, Dependents dependents);
+  // Omits the ends of `data` that the volume is known to hold, and sends zeros as a discard.
+  // `is_serial` is as in WriteOptions, and is ignored beside another write of the inode.
+  void StartWrite(uint64_t offset, Buffer data, Dependents dependents, bool is_serial = true);
   void StartDiscard(ByteRange range, Dependents dependents);
   Task<Status> WriteAndWait(uint64_t offset, Buffer data);
 

@@ -66,10 +66,10 @@ class Writer final : public FileSystem {
   void DropReferences(InodeNumber number, uint64_t count) { inodes_.DropReferences(number, count); }
 
   // Does not wait for the volume. Fails with ENOSPC while the cluster is full, so that its reserve
-  // lasts for the earlier writes and for the journal, which frees space. `payload` holds at most
-  // kMaxRequestBytes.
-  Task<Errno> Write(InodeNumber number, uint64_t offset, Payload payload) {
-    return files_.Write(number, offset, std::move(payload));
+  // lasts for the earlier writes and for the journal, which frees space. `data` holds at most
+  // kMaxRequestBytes. `is_serial` is as in WriteOptions.
+  Task<Errno> Write(InodeNumber number, uint64_t offset, Buffer data, bool is_serial = true) {
+    return files_.Write(number, offset, std::move(data), is_serial);
   }
   Task<Errno> Allocate(InodeNumber number, ByteRange range, bool keep_size) {
     return files_.Allocate(number, range, keep_size);

@@ -20,7 +20,6 @@ struct OpenFile {
   // The number of each process's last write since its last sync, by lock owner. A write without
   // an owner counts for every process.
   std::map<uint64_t, uint64_t> unsynced_writes;
-  bool is_synced = false;  // By fsync(2) or fdatasync(2), since its last write.
 };
 
 // Opens, reads and releases files. Loop thread only. journal/filesystem-kernel-cache.md has the

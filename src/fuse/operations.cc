@@ -186,8 +186,8 @@ void AddDataOperations(fuse_lowlevel_ops& operations) {
   };
   operations.write = [](fuse_req_t request, fuse_ino_t inode, const char* data, size_t size,
                         off_t offset, fuse_file_info* file) {
-    Dispatch<&WriteHandler::Write, kWrite>(request, inode, offset,
-                                           GetDispatcher(request).RetainBytes({data, size}), *file);
+    Dispatch<&WriteHandler::Write, kWrite>(request, inode, offset, Buffer::CopyFrom({data, size}),
+                                           *file);
   };
   operations.copy_file_range = [](fuse_req_t request, fuse_ino_t source, off_t source_offset,
                                   fuse_file_info*, fuse_ino_t target, off_t target_offset,
@@ -257,8 +257,8 @@ fuse_lowlevel_ops MakeBackingFileOperations() {
     const InodeNumber number =
         GetDispatcher(request).GetHandler<FileHandler>().GetBackingFile().FindInode(file->fh);
     file->flags |= O_DSYNC;  // The request does not show whether fcntl(2) has set O_DIRECT.
-    Dispatch<&WriteHandler::Write, Access::kWrite>(
-        request, number, offset, GetDispatcher(request).RetainBytes({data, size}), *file);
+    Dispatch<&WriteHandler::Write, Access::kWrite>(request, number, offset,
+                                                   Buffer::CopyFrom({data, size}), *file);
   };
   return operations;
 }

@@ -6,7 +6,7 @@
 namespace cleat::cleatfs {
 
 // libfuse 3.14 does not know FUSE_SYNCFS, and cannot delay its reply to FUSE_DESTROY.
-void RequestDispatcher::StartRequest(fuse_session* session, fuse_buf& request) {
+void RequestDispatcher::StartRequest(fuse_session* session, const fuse_buf& request) {
   const auto& header = *static_cast<const fuse_in_header*>(request.mem);
   if (const auto reply = AnswerProbeRequest({static_cast<const char*>(request.mem), header.len})) {
     SendRawReply(header.unique, /*error=*/0, *reply);
@@ -15,21 +15,11 @@ void RequestDispatcher::StartRequest(fuse_session* session, fuse_buf& request) {
   context_.size_notifier.RecordRequest(static_cast<pid_t>(header.pid));
   if (context_.writer == nullptr ||
       (header.opcode != FUSE_SYNCFS && header.opcode != FUSE_DESTROY)) {
-    starting_request_ = &request;
     fuse_session_process_buf(session, &request);
-    if (std::exchange(retained_memory_, nullptr)) request.mem = nullptr;
     return;
   }
   if (header.opcode == FUSE_SYNCFS) writes_.EnableWriteBehind();
   requests_.Add(CountAsActive(SyncFileSystem(header.unique)));
-}
-
-Buffer RequestDispatcher::RetainBytes(std::string_view bytes) {
-  // Half of libfuse's buffer, which it allocates again for the next request.
-  constexpr size_t kMinUncopiedBytes = 512 * kKiB;
-  if (bytes.size() < kMinUncopiedBytes || !HasSwitch('z')) return Buffer::CopyFrom(bytes);
-  retained_memory_.reset(starting_request_->mem, std::free);
-  return {{retained_memory_, const_cast<char*>(bytes.data())}, bytes.size()};
 }
 
 Task<> RequestDispatcher::SyncFileSystem(uint64_t request_id) {

@@ -17,10 +17,7 @@ class RequestDispatcher {
       : session_(session), context_(context) {}
 
   // `request` is as the kernel sent it to `session`, which is the mount's or its backing file's.
-  // This may take over its memory, and then clears `request.mem`.
-  void StartRequest(fuse_session* session, fuse_buf& request);
-  // Returns `bytes`, a part of the request that is being started, in memory that outlasts it.
-  Buffer RetainBytes(std::string_view bytes);
+  void StartRequest(fuse_session* session, const fuse_buf& request);
   Task<> WaitUntilIdle();
   // Must complete before the last StartRequest.
   Task<> StopNotifications();
@@ -52,8 +49,6 @@ class RequestDispatcher {
   DirectoryHandler directories_{context_};
   LockHandler locks_{context_};
   PromotionHandler promotions_{context_, files_, writes_};
-  fuse_buf* starting_request_ = nullptr;
-  std::shared_ptr<void> retained_memory_;  // That of `starting_request_`, if it was taken over.
   size_t active_count_ = 0;
   Condition request_finished_;
   TaskGroup requests_;

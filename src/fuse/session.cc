@@ -224,7 +224,6 @@ Task<> FuseSession::ReceiveRequests(IoThread& thread, fuse_session* session, Pro
       result = fuse_session_receive_buf(session, &buffer.value);
       if (result <= 0) break;
       dispatcher_->StartRequest(session, buffer.value);
-      if (result > 8192 && HasSwitch('b')) break;
     }
   } while (result > 0 || result == -EAGAIN || result == -EINTR);
   if (result == -ECONNABORTED) result = 0;  // The unmount has overlapped the receipt of a request.

@@ -6,7 +6,6 @@
 
 #include <bit>
 
-#include "fs/payload.h"
 #include "fuse/calling_thread.h"
 
 namespace cleat::cleatfs {
@@ -104,7 +103,7 @@ Task<Errno> TransferChecker::CheckTransfer(Transfer transfer) {
   if (const auto entry = direct_io_files_.find(transfer.file.fh); entry != direct_io_files_.end()) {
     if (const Errno error = co_await CheckNotIoUring(transfer, entry->second)) co_return error;
   }
-  if (!MayEndWithinPage(transfer) || HasSwitch('x')) co_return 0;
+  if (!MayEndWithinPage(transfer)) co_return 0;
   co_return co_await CheckNoPageIsSplit(transfer);
 }
 

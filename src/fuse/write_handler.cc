@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include "base/crc32c.h"
-#include "base/product_limits.h"
 #include "fuse/set_id_bits.h"
 
 namespace cleat::cleatfs {
@@ -53,29 +51,14 @@ bool WriteHandler::IsDurableOnReturn(int flags) const {
   return !context_.writer->MayWriteBehind() || (flags & (O_DSYNC | O_DIRECT)) != 0;
 }
 
-Task<uint32_t> WriteHandler::ComputeCrcInSlices(std::string_view bytes) {
-  uint32_t crc = 0;
-  for (size_t start = 0; start < bytes.size(); start += kMaxSmallPayloadBytes) {
-    co_await context_.executor.WaitForSlice(WorkClass::kBacklog);
-    crc = ComputeCrc32c(bytes.substr(start, kMaxSmallPayloadBytes), crc);
-  }
-  co_return crc;
-}
-
 Task<Errno> WriteHandler::WriteData(fuse_req_t request, InodeNumber number, uint64_t offset,
                                     Buffer data, fuse_file_info file) {
   if (data.empty()) co_return 0;
-  WriteOptions options;
-  if (data.size() > kMaxSmallPayloadBytes && HasSwitch('c'))
-    options.data_crc = co_await ComputeCrcInSlices(data.view());
-  // A file that is not synced after each write is no commit log.
-  const bool follows_sync = std::exchange(files_.GetOpenFile(file.fh).is_synced, false);
-  options.is_serial = follows_sync || IsDurableOnReturn(file.flags) || !HasSwitch('s');
   if (const Errno error = co_await ClearSetIdBits(context_, request, number)) co_return error;
   const Inode* inode = context_.GetMetadata().FindInode(number);
   const bool extends_file = inode != nullptr && offset + data.size() > inode->attributes.size_bytes;
-  const Task<Errno> write = context_.CancelIfKilled(
-      request, context_.writer->Write(number, offset, {std::move(data), options}));
+  const Task<Errno> write =
+      context_.CancelIfKilled(request, context_.writer->Write(number, offset, std::move(data)));
   if (const Errno error = co_await write) co_return error;
   if (IsDurableOnReturn(file.flags)) {
     // Without write-behind, no syncfs(2) arrives that would save the times.
@@ -124,7 +107,6 @@ Task<Errno> WriteHandler::Allocate(fuse_req_t request, InodeNumber number, int m
 Task<Errno> WriteHandler::Sync(fuse_req_t request, InodeNumber number, FileHandle handle,
                                bool includes_times) {
   if (context_.writer == nullptr) co_return kReplyWithSuccess;
-  if (handle != 0) files_.GetOpenFile(handle).is_synced = true;
   const Errno error = co_await context_.CancelIfKilled(request, SyncInode(number, includes_times));
   // The inode's lock has excluded writes. As on a local file system, an error is reported once.
   if (handle != 0 && includes_times && error != EINTR) {

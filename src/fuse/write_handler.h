@@ -31,7 +31,6 @@ class WriteHandler {
 
  private:
   bool IsDurableOnReturn(int flags) const;
-  Task<uint32_t> ComputeCrcInSlices(std::string_view bytes);
   // Writes, and syncs as the flags of `file` require.
   Task<Errno> WriteData(fuse_req_t request, InodeNumber number, uint64_t offset, Buffer data,
                         fuse_file_info file);

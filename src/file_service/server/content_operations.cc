@@ -3,8 +3,6 @@
 #include <absl/container/inlined_vector.h>
 #include <fcntl.h>
 
-#include "base/crc32c.h"
-
 namespace cleat::file_service {
 namespace {
 
@@ -26,22 +24,6 @@ Task<> ContentOperations::CopyInSlices(std::string_view source, char* destinatio
     if (source.size() > kMaxSmallPayloadBytes) co_await executor_.WaitForSlice(WorkClass::kBacklog);
     std::ranges::copy(source.substr(start, kMaxSmallPayloadBytes), destination + start);
   }
-}
-
-// A commit of another channel then waits for one slice, and not for a whole burst or large write.
-Task<cleatfs::Payload> ContentOperations::CopyPayload(std::string_view shared_bytes,
-                                                      bool is_serial) {
-  const Buffer data = Buffer::Allocate(shared_bytes.size());
-  uint32_t crc = 0;
-  for (size_t start = 0; start < data.size(); start += kMaxSmallPayloadBytes) {
-    if ((!is_serial && cleatfs::HasSwitch('b')) || data.size() > kMaxSmallPayloadBytes) {
-      co_await executor_.WaitForSlice(WorkClass::kBacklog);
-    }
-    std::ranges::copy(shared_bytes.substr(start, kMaxSmallPayloadBytes), data.data() + start);
-    if (cleatfs::HasSwitch('c')) crc = ComputeCrc32c(data.view().substr(start, kMaxSmallPayloadBytes), crc);
-  }
-  co_return {data,
-             {cleatfs::HasSwitch('c') ? std::optional(crc) : std::nullopt, is_serial || !cleatfs::HasSwitch('s')}};
 }
 
 Task<Reply> ContentOperations::Read(InodeNumber number, uint64_t offset, Buffer shared_data) {
@@ -77,9 +59,11 @@ Task<Reply> ContentOperations::Write(InodeNumber number, std::optional<uint64_t>
     }
     for (uint64_t start = range.offset; start < range.end() && error == 0;) {
       const uint64_t length = GetPartBytes(start, range.end() - start);
-      cleatfs::Payload part =
-          co_await CopyPayload(shared_data.view().substr(start - range.offset, length), is_serial);
-      error = co_await writer.Write(number, start, std::move(part));
+      // A commit of another channel then waits for one page, and not for a whole burst.
+      if (!is_serial) co_await executor_.WaitForSlice(WorkClass::kBacklog);
+      Buffer part = Buffer::Allocate(length);
+      co_await CopyInSlices(shared_data.view().substr(start - range.offset, length), part.data());
+      error = co_await writer.Write(number, start, std::move(part), is_serial);
       start += length;
     }
   }

@@ -37,7 +37,6 @@ class ContentOperations {
   Task<Errno> RunChange(cleatfs::InodeNumber number, PendingChange change,
                         Callback<Task<Errno>()> start_change);
   Task<> CopyInSlices(std::string_view source, char* destination);
-  Task<cleatfs::Payload> CopyPayload(std::string_view shared_bytes, bool is_serial);
 
   cleatfs::Mount& mount_;
   Executor& executor_;

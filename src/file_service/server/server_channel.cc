@@ -6,31 +6,39 @@
 #include "io/loop/spin_wait.h"
 
 namespace cleat::file_service {
+namespace {
+
+constexpr Duration kRingPollTime = 50us;
+
+}  // namespace
 
 Task<Status> ServerChannel::ServeRequests() {
   Status status;
-  for (bool was_answered_at_once = false; status.ok();) {
-    if (was_answered_at_once) co_await PollRing();
-    if (!was_answered_at_once || !HasRequest()) {
-      memory_->rings.requests.needs_notification = 1;
-      co_await (HasRequest() ? thread_.GetRuntime().executor.WaitForSlice(WorkClass::kBacklog)
-                             : thread_.WaitForDescriptor(socket_fd_, POLLIN));
-    }
+  for (bool should_poll = false; status.ok();) {
+    const Instant wait_start_time = runtime_.clock.Now();
+    co_await WaitForRequest(should_poll ? wait_start_time + kRingPollTime : wait_start_time);
+    const bool was_prompt = runtime_.clock.Now() < wait_start_time + 2 * kRingPollTime;
     if (!ReceiveNotifications()) break;
     const uint64_t reply_count = reply_count_;
     status = StartRequests();
-    was_answered_at_once = reply_count_ > reply_count && cleatfs::HasSwitch('p');
+    // As in a scan of cached data, where a notification would cost as much as the read.
+    should_poll = was_prompt && reply_count_ > reply_count && GetMaxSpinningThreadCount() > 0;
   }
   while (reply_count_ < request_count_) co_await became_idle_.Wait();
   co_return status;
 }
 
-Task<> ServerChannel::PollRing() {
-  Runtime& runtime = thread_.GetRuntime();
-  const Instant deadline = runtime.clock.Now() + 50us;
-  do {
-    co_await runtime.executor.WaitForSlice(WorkClass::kBacklog);
-  } while (!HasRequest() && runtime.clock.Now() < deadline);
+// Always suspends, so that no process can occupy the loop. May also end without a request.
+Task<> ServerChannel::WaitForRequest(Instant poll_deadline) {
+  while (runtime_.clock.Now() < poll_deadline) {
+    co_await runtime_.executor.WaitForSlice(WorkClass::kBacklog);
+    if (HasRequest()) co_return;
+  }
+  const bool may_lack_notification = memory_->rings.requests.needs_notification.exchange(1) == 0;
+  const Task<> wait = may_lack_notification && HasRequest()
+                          ? runtime_.executor.WaitForSlice(WorkClass::kBacklog)
+                          : thread_.WaitForDescriptor(socket_fd_, POLLIN);
+  co_await wait;
 }
 
 // The end of the socket follows its last byte, and must be seen before the ring is read (L3).

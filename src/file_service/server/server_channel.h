@@ -25,13 +25,14 @@ class ServerChannel {
 
  private:
   bool HasRequest() const { return memory_->rings.requests.entry_count != request_count_; }
-  Task<> PollRing();
+  Task<> WaitForRequest(Instant poll_deadline);
   // Returns false if the socket has ended.
   bool ReceiveNotifications() const;
   Status StartRequests();
   Task<> RunRequest(Request request);
 
   IoThread& thread_;
+  Runtime& runtime_ = thread_.GetRuntime();
   Session& session_;
   const int socket_fd_;
   const std::shared_ptr<ChannelMemory> memory_;

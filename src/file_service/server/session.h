@@ -23,6 +23,7 @@ class Session {
   Session(ServiceState& service, UserIdentity user) : service_(service), user_(std::move(user)) {}
 
   // `request` is untrusted, and `shared_data`, which is its data, may change at any time (L1).
+  // `is_serial` says that its channel has no other request in progress.
   Task<Reply> ExecuteRequest(Request request, Buffer shared_data, bool is_serial = true);
 
  private:

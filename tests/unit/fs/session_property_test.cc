@@ -176,7 +176,8 @@ class SessionPropertyRun {
                                  ? range.offset
                                  : std::max(size, range.end()));
     }
-    return writer_->session.ExecuteRequest(request, Buffer::CopyFrom(data));
+    const bool is_serial = random_.DrawBool(0.5);
+    return writer_->session.ExecuteRequest(request, Buffer::CopyFrom(data), is_serial);
   }
 
   void CheckFile(TestDaemon& daemon, const TestPath& path) {
