@@ -112,6 +112,7 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [filesystem-strict-mount](filesystem-strict-mount.md) | Why a mount has no page cache and no asynchronous calls |
 | [filesystem-readers](filesystem-readers.md) | How readers keep deleted files, see unsynced writes, and are promoted |
 | [file-library](file-library.md) | How processes share a writer without the kernel |
+| [files-beside-bursts](files-beside-bursts.md) | How commits pass a burst in the file daemon, and what limits scans and the mount |
 | [filesystem-cache](filesystem-cache.md) | The writer's cache and read-ahead, and dumps that stall no commit |
 | [filesystem-guard](filesystem-guard.md) | BPF hooks for the calls that the kernel answers without a mount |
 | [filesystem-syncfs](filesystem-syncfs.md) | How `syncfs` reaches a mount |

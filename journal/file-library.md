@@ -38,7 +38,7 @@ A light load missed it by about 200 µs, because a channel that had been idle fo
 So 20 µs is not met in every run. The slowest of the 100 file commits took 1.7, 1.2 and 1.3 ms before, and 0.9, 3.0 and 2.8 ms after; the volume's took 1.1 to 2.6 ms.
 A lightly loaded caller now uses its core while it waits, as in the volume API.
 
-T16 is missed. On an idle machine, with `--working-set-mib 256`, the library's commit p99 was 1.36, 1.19 and 1.01 ms, with 0.0 context switches for each write on its side.
+T16 was missed [at first](files-beside-bursts.md). On an idle machine, with `--working-set-mib 256`, the library's commit p99 was 1.36, 1.19 and 1.01 ms, with 0.0 context switches for each write on its side.
 Earlier, on a busy machine, in three runs of 5 s (`bench/compare.py --workload t16 --volumes 1 --chunks 12 --rates 0`), the commit p99 was
 36, 31 and 30 ms with `--interface file_library`, and then 11, 10 and 10 ms with `c_api`. The generator itself was 6 to 9 ms late.
 The library's side made over 70 context switches for each write, against 2 to 5. Those are the generator's own: its log thread spins on `sched_yield`, which switches on a busy machine.
