@@ -23,7 +23,6 @@ from suite.recovery import compute_recovery_seconds
 from suite.results import format_number
 
 NAMESPACE_VARIABLE = "CLEAT_BENCH_IN_NAMESPACE"
-WARMUP_S = 1
 # The measured time before the disturbance, which gives the usual p99.
 UNDISTURBED_S = 2
 
@@ -51,7 +50,8 @@ def measure_disturbance(cluster: CleatCluster, client: LoadProcess, load: Load, 
     initial_primary_count = count_primaries(cluster, node_name)
     disturbance.prepare(cluster, node_name)
     first_duration_s = UNDISTURBED_S + (disturbance.settle_s or arguments.duration_s)
-    client.start_load(load, RunSettings(first_duration_s, WARMUP_S, arguments.working_set_mib))
+    client.start_load(
+        load, RunSettings(first_duration_s, disturbance.warmup_s, arguments.working_set_mib))
     time.sleep(UNDISTURBED_S)
     with disturbance.start(cluster, node_name):
         result = client.finish_load()

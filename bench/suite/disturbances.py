@@ -21,6 +21,8 @@ from .targets import KIB
 
 # T11 applies from this long after a machine has become slow.
 DETECTION_TIME_S = 5
+# For 8 s after a bulk load such as the prefill, the controller ignores a node's short delays.
+SHORT_DELAY_WARMUP_S = 6
 
 
 @dataclass(frozen=True)
@@ -33,6 +35,7 @@ class Disturbance:
     settle_s: float = 0
     # Runs before the measured load.
     prepare: Callable[[CleatCluster, str], None] = lambda cluster, name: None
+    warmup_s: float = 1
 
 
 @contextmanager
@@ -105,14 +108,16 @@ def flood_with_reads(cluster: CleatCluster, name: str) -> Iterator[None]:
 DISTURBANCES = {
     "none": Disturbance(lambda cluster, name: nullcontext()),
     **{f"{device}-{latency_ms}ms": Disturbance(
-        partial(inject_latency, key=f"{device}_latency", latency_ms=latency_ms), DETECTION_TIME_S)
+        partial(inject_latency, key=f"{device}_latency", latency_ms=latency_ms), DETECTION_TIME_S,
+        warmup_s=SHORT_DELAY_WARMUP_S if device == "network" else 1)
        for device, latency_ms in (("disk", 2), ("disk", 20), ("disk", 200), ("network", 2),
                                   ("network", 50))},
     "loss": Disturbance(partial(drop_packets, loss_percent=2), DETECTION_TIME_S),
-    "cpu": Disturbance(partial(compete_for_cpu, competitor_count=2), DETECTION_TIME_S),
+    "cpu": Disturbance(partial(compete_for_cpu, competitor_count=2), DETECTION_TIME_S,
+                       warmup_s=SHORT_DELAY_WARMUP_S),
     # As under a CPU quota that is exhausted in each period.
     "pauses": Disturbance(partial(pause_periodically, pause_s=0.02, period_s=0.1),
-                          DETECTION_TIME_S),
+                          DETECTION_TIME_S, warmup_s=SHORT_DELAY_WARMUP_S),
     "kill": Disturbance(partial(run_change, node_changes.kill_process)),
     "pause": Disturbance(partial(run_change, node_changes.pause_process)),
     "stop": Disturbance(partial(run_change, node_changes.terminate_process)),
