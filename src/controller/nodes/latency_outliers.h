@@ -10,7 +10,7 @@ namespace cleat {
 // One node's samples of one latency, in one period.
 struct NodeLatencies {
   struct Path {
-    // The node at the other end of a link, which lists the same samples. Absent for a disk.
+    // The node at the other end of a link, which lists the same samples. Otherwise absent.
     std::optional<size_t> peer_index;
     LatencyHistogram histogram;
   };

@@ -20,6 +20,9 @@ constexpr float kMinFindingWeight = 0.25F;
 // Probes underestimate it, because the scheduler preempts a thread mainly during its longer work.
 constexpr float kOwnLatenessFactor = 16;
 constexpr float kMinOwnLatenessWeight = 0.7F;
+// Late timers are a finding by themselves from this share, and this multiple of the usual share.
+constexpr float kMinLateTimerShare = 0.03F;
+constexpr float kLateTimerFactor = 32;
 constexpr size_t kLateBucketIndex = LatencyHistogram::GetBucketIndex(1024us);
 // From this usual share of late timers, the whole cluster is short of CPU time.
 constexpr float kClusterShortageLateShare = 1 / kOwnLatenessFactor;
@@ -75,7 +78,10 @@ void SlowNodeDetector::EvaluatePeriod(Instant now) {
   const std::vector<NodeState*>& nodes = state_.GetNodes();
   histories_.resize(nodes.size());
   const auto network_excesses = round_trip_finder_.FindOutliers(CollectRoundTrips());
-  const auto disk_excesses = disk_finder_.FindOutliers(CollectDiskLatencies());
+  const auto disk_excesses =
+      disk_finder_.FindOutliers(CollectLocalLatencies(&LatencySamples::disk));
+  const auto timer_excesses =
+      timer_finder_.FindOutliers(CollectLocalLatencies(&LatencySamples::scheduling));
   const auto shows_noise = [](const NodeState* node) { return node->is_up && !node->is_slow; };
   const auto other_count =
       static_cast<float>(std::max<int64_t>(std::ranges::count_if(nodes, shows_noise) - 1, 1));
@@ -98,12 +104,18 @@ void SlowNodeDetector::EvaluatePeriod(Instant now) {
       finding = {SlownessCause::kNetwork, *excess};
     }
     AttributeToCpu(histories_[index], finding);
+    if (finding) {
+      finding->weight = ComputeFindingWeight(finding->cause, finding->excess, usual_late_share);
+    }
+    if (const auto& excess = timer_excesses[index];
+        excess && (!finding || finding->weight < 1) &&
+        node.latency_samples.scheduling.GetShare(kLateBucketIndex) >=
+            std::max(kMinLateTimerShare, kLateTimerFactor * usual_late_share)) {
+      finding = {SlownessCause::kCpu, *excess};
+    }
     DiscountBulkWork(node, histories_[index], finding, now);
     if (usual_late_share >= kClusterShortageLateShare) {
       DiscountClusterShortage(node, shortage_allowance, finding, now);
-    }
-    if (finding) {
-      finding->weight = ComputeFindingWeight(finding->cause, finding->excess, usual_late_share);
     }
     node.latency_samples = {};
     const float own_rate = shows_noise(&node) ? histories_[index].finding_rate : 0;
@@ -137,11 +149,12 @@ std::vector<NodeLatencies> SlowNodeDetector::CollectRoundTrips() const {
   return latencies;
 }
 
-std::vector<NodeLatencies> SlowNodeDetector::CollectDiskLatencies() const {
+std::vector<NodeLatencies> SlowNodeDetector::CollectLocalLatencies(
+    LatencyHistogram LatencySamples::* histogram) const {
   std::vector<NodeLatencies> latencies;
   for (const NodeState* node : state_.GetNodes()) {
     const LatencySamples& samples = node->latency_samples;
-    latencies.push_back({{{.histogram = samples.disk}}, samples.work_cost, node->is_slow});
+    latencies.push_back({{{.histogram = samples.*histogram}}, samples.work_cost, node->is_slow});
   }
   return latencies;
 }

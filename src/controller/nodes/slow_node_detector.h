@@ -36,7 +36,8 @@ class SlowNodeDetector {
   };
 
   std::vector<NodeLatencies> CollectRoundTrips() const;
-  std::vector<NodeLatencies> CollectDiskLatencies() const;
+  std::vector<NodeLatencies> CollectLocalLatencies(
+      LatencyHistogram LatencySamples::* histogram) const;
   // Returns the recent share of late timers that two thirds of the nodes do not exceed.
   float ComputeUsualLateShare() const;
   // Changes the cause of `finding` if late timers explain it.
@@ -56,6 +57,7 @@ class SlowNodeDetector {
   ClusterState& state_;
   LatencyOutlierFinder round_trip_finder_;
   LatencyOutlierFinder disk_finder_;
+  LatencyOutlierFinder timer_finder_;
   std::vector<NodeHistory> histories_;  // In the order of ClusterState::GetNodes.
 };
 

@@ -133,6 +133,7 @@ std::vector<SlowFault> ListSlowFaults() {
        }},
       {"CpuQuota", "cpu", [](SlowNodeTest& test) { test.StartPauses("node0", 20ms, 100ms); }},
       {"SharedCore", "cpu", [](SlowNodeTest& test) { test.StartPauses("node0", 4ms, 20ms); }, 8s},
+      {"ShortPauses", "cpu", [](SlowNodeTest& test) { test.StartPauses("node0", 3ms, 25ms); }},
       {"RarePauses", "cpu", [](SlowNodeTest& test) { test.StartPauses("node0", 150ms, 3s); }, 30s},
   };
 }
