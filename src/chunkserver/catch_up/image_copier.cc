@@ -186,8 +186,7 @@ Task<Result<ImagePrefetcher::Step>> ImageCopier::ReadBlocks(SyncSource source,
   replica_.GetCopyRounds().AddBytes(response->payload.size());
   CLEAT_CO_ASSIGN_OR_RETURN(
       ImageBlocks blocks,
-      co_await DecodeImage(context.runtime.executor, response->body, std::move(response->payload),
-                           response->trailer.view()));
+      DecodeImage(response->body, std::move(response->payload), response->trailer.view()));
   std::string_view trailer = response->trailer.view();
   blocks.damage_scope =
       std::min(ConsumeStruct<DamageScope>(trailer).value_or(DamageScope()), DamageScope::kNone);
@@ -221,8 +220,7 @@ Task<Status> ImageCopier::CopyHolesFrom(SyncSource source) {
                                       EncodeReceiverState({}, replica_.GetState().frozen_id)}));
     CLEAT_CO_ASSIGN_OR_RETURN(
         const ImageBlocks blocks,
-        co_await DecodeImage(replica_.GetContext().runtime.executor, response.body,
-                             std::move(response.payload), response.trailer.view()));
+        DecodeImage(response.body, std::move(response.payload), response.trailer.view()));
     if (blocks.range.offset != request.range.offset) {
       co_return Status(StatusCode::kInvalidArgument, "the source sent another range");
     }

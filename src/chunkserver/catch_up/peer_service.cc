@@ -5,7 +5,6 @@
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
-#include "chunkserver/shard/payload_verifier.h"
 #include "rpc/disk_latency.h"
 
 namespace cleat {
@@ -186,9 +185,8 @@ Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageReques
       co_await replica.GetStored().GetBlockTransfer().ReadImage(
           request.range, changed_after, std::min(request.max_read_bytes, kMaxTransferBytes), policy,
           request.min_checkpoint_seq, frozen_id));
-  const uint32_t crc =
-      co_await ComputeCrc32cInSlices(replica.GetContext().runtime.executor, blocks.encoded);
   CLEAT_CHECK(replica.GetSealedEpoch() == request.address.epoch);  // C3
+  const uint32_t crc = ComputeCrc32c(blocks.encoded.view());
   std::string trailer(ViewBytes(DamageScope()));
   trailer += ViewBytes(replica.GetState().allocated_bytes);
   if (!blocks.cut.IsEmpty()) trailer += ViewBytes(blocks.cut);
@@ -200,10 +198,8 @@ Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageReques
 Response<Empty> ServeRepair(Replica& replica, Packet<RepairRequest> request) {
   std::string_view trailer = request.trailer.view();
   const SnapshotId snapshot_id = ConsumeStruct<SnapshotId>(trailer).value_or(0);
-  CLEAT_CO_ASSIGN_OR_RETURN(
-      ImageBlocks blocks,
-      co_await DecodeImage(replica.GetContext().runtime.executor, request.body.image,
-                           std::move(request.payload), trailer));
+  CLEAT_CO_ASSIGN_OR_RETURN(ImageBlocks blocks,
+                            DecodeImage(request.body.image, std::move(request.payload), trailer));
   CLEAT_CO_RETURN_IF_ERROR(
       co_await replica.ChangeImage([&](BlockTransfer& transfer) -> Task<Status> {
         if (!replica.IsFollowing(request.body.address.epoch) || replica.GetState().copy ||
@@ -269,18 +265,18 @@ Result<std::vector<Record>> DecodeRecords(const Packet<Empty>& response) {
   return records;
 }
 
-Task<Result<ImageBlocks>> DecodeImage(Executor& executor, ImageHeader header, Buffer payload,
-                                      std::string_view trailer) {
-  CLEAT_CO_RETURN_IF_ERROR(CheckBlockRange(header.range));
-  if (co_await ComputeCrc32cInSlices(executor, payload) != header.payload_crc) {
-    co_return Status(StatusCode::kUnavailable, "image blocks were damaged in transit");
+Result<ImageBlocks> DecodeImage(const ImageHeader& header, Buffer payload,
+                                std::string_view trailer) {
+  CLEAT_RETURN_IF_ERROR(CheckBlockRange(header.range));
+  if (ComputeCrc32c(payload.view()) != header.payload_crc) {
+    return Status(StatusCode::kUnavailable, "image blocks were damaged in transit");
   }
   const Seq valid_at = CLEAT_MUTATION("no_image_valid_at") ? 0 : header.valid_at;
   ImageBlocks blocks{header.range, header.checkpoint_seq, valid_at, std::move(payload)};
   if (ConsumeStruct<DamageScope>(trailer) && ConsumeStruct<uint64_t>(trailer)) {
     blocks.cut = ConsumeStruct<SnapshotCut>(trailer).value_or(SnapshotCut());
   }
-  co_return blocks;
+  return blocks;
 }
 
 Buffer EncodeReceiverState(const CopyReceiverState& state, SnapshotId frozen_id) {

@@ -26,9 +26,8 @@ Response<Empty> ServeListDamage(Replica& replica, Packet<ListDamageRequest> requ
 
 // The client side of kFetch and kReadImage: validates what the source sent.
 Result<std::vector<Record>> DecodeRecords(const Packet<Empty>& response);
-// `trailer` must outlive the task.
-Task<Result<ImageBlocks>> DecodeImage(Executor& executor, ImageHeader header, Buffer payload,
-                                      std::string_view trailer);
+Result<ImageBlocks> DecodeImage(const ImageHeader& header, Buffer payload,
+                                std::string_view trailer);
 // The trailer of a ReadImageRequest.
 Buffer EncodeReceiverState(const CopyReceiverState& state, SnapshotId frozen_id);
 SnapshotId DecodeFrozenId(const Packet<ReadImageRequest>& request);

@@ -118,9 +118,8 @@ Task<Result<Packet<ImageHeader>>> MemberAccess::CopyBlocks(size_t source, size_t
     co_return Status(StatusCode::kInvalidArgument, "the source sent another range");
   }
   if (selection != nullptr && !selection->Contains(image.body.range)) {
-    CLEAT_CO_ASSIGN_OR_RETURN(
-        ImageBlocks blocks, co_await DecodeImage(replica_.GetContext().runtime.executor, image.body,
-                                                 image.payload, image.trailer.view()));
+    CLEAT_CO_ASSIGN_OR_RETURN(ImageBlocks blocks,
+                              DecodeImage(image.body, image.payload, image.trailer.view()));
     CLEAT_CO_ASSIGN_OR_RETURN(blocks, SelectBlocks(std::move(blocks), *selection));
     image.payload = std::move(blocks.encoded);
     image.body.payload_crc = ComputeCrc32c(image.payload.view());
