@@ -28,6 +28,8 @@ constexpr size_t kLateBucketIndex = LatencyHistogram::GetBucketIndex(1024us);
 constexpr float kClusterShortageLateShare = 1 / kOwnLatenessFactor;
 // During that shortage, one of this many nodes may become slow in each kRelapsePeriod.
 constexpr int64_t kNodesPerSlowNodeInShortage = 10;
+// A lost TCP segment takes longer than this, and a wait for a core rarely does.
+constexpr Duration kMinRetransmissionLatency = 128ms;
 // This many changes of primary in one period explain a lack of CPU time for a while.
 constexpr int64_t kBulkHandoverCount = 32;
 constexpr Duration kBulkHandoverDuration = 4s;
@@ -209,8 +211,9 @@ void SlowNodeDetector::DiscountClusterShortage(const NodeState& node, int64_t al
   const bool is_disk_stall =
       finding->cause == SlownessCause::kDisk && finding->excess.GetThreshold() >= kStallTimeout;
   const bool is_allowed = allowance > 0 || now < node.slowness.began_at + kRelapsePeriod;
-  if (finding->cause == SlownessCause::kCpu ||
-      finding->excess.share < LatencyExcess::kDecisiveShare || !(is_allowed || is_disk_stall)) {
+  const bool is_significant = finding->excess.share >= LatencyExcess::kDecisiveShare ||
+                              finding->excess.GetThreshold() >= kMinRetransmissionLatency;
+  if (finding->cause == SlownessCause::kCpu || !is_significant || !(is_allowed || is_disk_stall)) {
     finding.reset();
   }
 }

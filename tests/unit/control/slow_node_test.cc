@@ -264,6 +264,14 @@ TEST_F(SlowNodeTest, OnlyOneLinkIsFoundIfAllNodesAreShortOfCpu) {
   EXPECT_THAT(ListSlowNodes(), testing::ElementsAre("node0"));
 }
 
+TEST_F(SlowNodeTest, LossyLinkIsFoundIfAllNodesAreShortOfCpu) {
+  StartLoadedCluster();
+  StartCpuShortage();
+  DelayLink("node0", {.outlier_probability = 0.01, .outlier = {200ms, 210ms}});
+  simulation_.RunFor(10s);
+  EXPECT_THAT(ListSlowNodes(), testing::ElementsAre("node0"));
+}
+
 TEST_F(SlowNodeTest, IdleNodeThatRestartsWithADelayGetsNoPrimaries) {
   StartWithVolume(6, 3, kChunkCount);
   nodes_[0].machine->CrashProcesses();
