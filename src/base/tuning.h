@@ -86,7 +86,7 @@ inline constexpr Duration kMinPingTickDelay = 1ms;
 inline constexpr Duration kNewPeerTimeout = 2s;
 // A primary repeats an unanswered read confirmation after at most this many polls.
 inline constexpr uint64_t kMaxPollsPerConfirmation = 16;
-// A record that is unacknowledged for this long may be lost, so its lane gets a barrier.
+// A record that is unacknowledged for at least this long may be lost, so its lane gets a barrier.
 inline constexpr Duration kBarrierDelay = 15ms;
 inline constexpr Duration kMinBarrierInterval = 20ms;
 

@@ -200,7 +200,8 @@ void FollowerLink::AdvanceExpectedSeq(Seq last_seq, Instant now) {
       continue;
     }
     is_queued = true;
-    if (now - candidate_time_ >= kBarrierDelay) monitor.RequestBarrier(now);
+    const Duration delay = std::clamp(4 * GetProbeLatency(), kBarrierDelay, kLateReplyTime);
+    if (now - candidate_time_ >= delay) monitor.RequestBarrier(now);
   }
   if (is_queued) return;
   expected_seq_ = std::exchange(candidate_seq_, last_seq);
