@@ -225,6 +225,34 @@ TEST_F(SnapshotTest, ForcedRecoveryDeletesTheSnapshotsThatTheSurvivorLacks) {
   CheckSnapshots();
 }
 
+// K603. The restore undoes the deletion of the snapshot before any chunk has logged it.
+TEST_F(SnapshotTest, DISABLED_RestoreRevivesNoSnapshotThatAForcedRecoveryHasLost) {
+  volume->may_lose_writes = true;
+  AuditForcedRecoveries(*cluster, *volume);
+  const std::vector<Node*> lost_nodes = {&FindPrimary(), FindBackups()[0]};
+  FindBackups()[1]->machine.CrashProcesses();
+  ASSERT_TRUE(IsOk(cluster->RunTask(snapshots_->CheckSnapshot(WriteAndCreateSnapshot()))));
+  const auto backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
+  for (Node* node : lost_nodes) {
+    node->machine.LosePower();
+    node->ReplaceDisk();
+  }
+  for (Node* node : cluster->ListNodes(NodeKind::kChunkserver)) cluster->StartNode(*node);
+  simulation.RunFor(12s);
+  DropMarkers();
+  proto::ForceRecoveryRequest request;
+  request.set_name(volume->name);
+  request.set_volume_id(volume->id.value);
+  for (const uint64_t index : {0, 1}) request.add_chunk_indexes(index);
+  ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().Call(kForceRecovery, request)).status()));
+  WaitUntilHealthy();
+  ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().RestoreMetadata(*backup, 1))));
+  cluster->SetMessageFilter(nullptr);
+  simulation.RunFor(30s);
+  writer_ = &OpenClient(AccessMode::kWriter);
+  CheckSnapshots();
+}
+
 // K602. The chunk that the resize adds has no marker of the snapshot.
 TEST_F(SnapshotTest, ForcedRecoveryKeepsTheSnapshotsThatEndBeforeTheChunk) {
   volume->may_lose_writes = true;
