@@ -34,6 +34,7 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [store-design](store-design.md) | Why the store has a log and checkpoints, and does not write data only once |
 | [store-log](store-log.md) | How the log is framed, and its space reused |
 | [store-image](store-image.md) | How block checksums survive a crash |
+| [snapshot-clones](snapshot-clones.md) | How a clone's members get their base, and how layers are shared |
 | [snapshot-layers](snapshot-layers.md) | How the store keeps, copies and deletes snapshots |
 | [log-writer](log-writer.md) | Why each disk has one log and one thread |
 | [store-structure](store-structure.md) | Why the store is split by its callers |

@@ -77,4 +77,3 @@ have another source. 800 seeds passed. `cleat-simulator --faults snapshots` cove
 
 - Merges run in the queue of copies and scrubs, one replica of a disk at a time. They are not tied to the log's rate, as checkpoints are.
 - A layer's table page takes 4 KiB even for one changed block. Reads behind many layers therefore need more of the table cache.
-- For clones, a layer must be shared between replicas. It is now named and removed by its one replica.

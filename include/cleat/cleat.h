@@ -166,6 +166,11 @@ CLEAT_API cleat_status cleat_list_snapshots(cleat_client* client, const char* vo
 /* Open handles of the snapshot soon fail with CLEAT_NOT_FOUND. */
 CLEAT_API cleat_status cleat_delete_snapshot(cleat_client* client, const char* volume_name,
                                              const char* name, int64_t timeout_us);
+/* Creates the volume `clone_name` with the contents of a snapshot, without copying them. It takes
+ * an administrator's credential. After CLEAT_TIMEOUT, it may still be created. */
+CLEAT_API cleat_status cleat_clone_volume(cleat_client* client, const char* volume_name,
+                                          const char* snapshot_name, const char* clone_name,
+                                          int64_t timeout_us);
 
 #ifdef __cplusplus
 }

@@ -33,8 +33,11 @@ using ReplicaId = Id<struct ReplicaTag>;
 using Epoch = uint64_t;        // The first grant of a chunk has epoch 1.
 using Seq = uint64_t;          // The first record of a chunk has seq 1.
 using WriterEpoch = uint64_t;  // The first writer of a volume has writer epoch 1.
-using RequestId = uint64_t;    // The first request of a writer has ID 1.
-using SnapshotId = uint64_t;   // Rises with each snapshot of a volume. Zero precedes the first.
+
+// No primary has this epoch of a clone. Its first replicas begin as if they had started it (X13).
+inline constexpr Epoch kCloneEpoch = 1;
+using RequestId = uint64_t;   // The first request of a writer has ID 1.
+using SnapshotId = uint64_t;  // Rises with each snapshot of a volume. Zero precedes the first.
 
 struct ChunkId {
   VolumeId volume;

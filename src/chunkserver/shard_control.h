@@ -56,7 +56,8 @@ struct ChunkAssignment {
   ChunkId chunk;
   ReplicaId replica_id;
   // The assignment version that first listed `replica_id`. A shard that has durably applied that
-  // version and lacks the replica has lost it, and must not create it again (M2).
+  // version and lacks the replica has lost it, and must not create it again (M2). Zero for a
+  // cloned replica, which it never creates (X13).
   uint64_t added_version = 0;
   WriterEpoch initial_writer_epoch = 0;  // See ChunkRecord.
   Epoch epoch = 0;

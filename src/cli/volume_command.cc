@@ -5,6 +5,7 @@
 #include "cli/report.h"
 #include "cli/volume_force_recover.h"
 #include "cli/volume_verify.h"
+#include "client/snapshot_requests.h"
 #include "rpc/admin_methods.h"
 #include "rpc/volume_limits.h"
 
@@ -17,6 +18,7 @@ constexpr Duration kChangeAttemptTimeout = 5s;
 
 struct VolumeOptions {
   std::string name;
+  std::string source;  // VOLUME@SNAPSHOT
   uint64_t size_bytes = 0;
   bool force = false;
   VolumeLimits limits;
@@ -58,6 +60,25 @@ Status CreateVolume(const GlobalOptions& global, const VolumeOptions& options) {
   request.set_request_token(GenerateRequestToken());
   EncodeLimits(options.limits, request);
   CLEAT_ASSIGN_OR_RETURN(const auto volume, ChangeVolume(global, kCreateVolume, request));
+  PrintSize(global, volume);
+  return {};
+}
+
+Status RunVolumeClone(const GlobalOptions& global, const VolumeOptions& options) {
+  const size_t separator = options.source.find('@');
+  if (separator == std::string::npos) {
+    return {StatusCode::kInvalidArgument, "the source must be VOLUME@SNAPSHOT, not \"{}\"",
+            options.source};
+  }
+  CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(global.config));
+  // Fails sooner than kChangeTimeout if the cluster is down.
+  CLEAT_RETURN_IF_ERROR(session->Call(kGetClusterStatus, {}));
+  const auto clone = [&](AdminSession::Context& context) {
+    return CloneVolume(context.controllers, options.source.substr(0, separator),
+                       options.source.substr(separator + 1), options.name, options.limits,
+                       GenerateRequestToken(), kChangeTimeout);
+  };
+  CLEAT_ASSIGN_OR_RETURN(const proto::VolumeSummary volume, session->Run(clone));
   PrintSize(global, volume);
   return {};
 }
@@ -195,6 +216,11 @@ void DefineVolume(Command cleat) {
   const Command create = add_command("create", "Create a volume", CreateVolume);
   create.AddSizeOption("--size", options.size_bytes, "From 10GiB to 40TiB").Require();
   AddLimitOptions(create, options.limits);
+  const Command clone = volume.AddSubcommand(
+      "clone", "Create a volume from a snapshot, without copying it", options, RunVolumeClone);
+  clone.AddOption("SOURCE", options.source, "VOLUME@SNAPSHOT").Require();
+  clone.AddOption("NAME", options.name, "Name of the new volume").Require();
+  AddLimitOptions(clone, options.limits);
   volume.AddSubcommand("list", "List the volumes").SetAction(ListVolumes);
   add_command("info", "Show a volume and the placement of its chunks", ShowVolume);
   add_command("resize", "Grow a volume", ResizeVolume)

@@ -47,4 +47,20 @@ Task<Status> DeleteSnapshot(ControllerClient& controllers, std::string volume_na
   co_return (co_await controllers.Call(kDeleteSnapshot, std::move(request), timeout / 2)).status();
 }
 
+Task<Result<proto::VolumeSummary>> CloneVolume(ControllerClient& controllers,
+                                               std::string volume_name, std::string snapshot_name,
+                                               std::string clone_name, VolumeLimits limits,
+                                               uint64_t request_token, Duration timeout) {
+  CLEAT_CO_RETURN_IF_ERROR(ValidateName("volume", volume_name));
+  CLEAT_CO_RETURN_IF_ERROR(ValidateName("snapshot", snapshot_name));
+  CLEAT_CO_RETURN_IF_ERROR(ValidateName("volume", clone_name));
+  proto::CloneVolumeRequest request;
+  request.set_volume_name(std::move(volume_name));
+  request.set_snapshot_name(std::move(snapshot_name));
+  request.set_clone_name(std::move(clone_name));
+  request.set_request_token(request_token);
+  EncodeLimits(limits, request);
+  co_return co_await controllers.Call(kCloneVolume, std::move(request), timeout);
+}
+
 }  // namespace cleat

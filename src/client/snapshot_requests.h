@@ -6,6 +6,7 @@
 
 #include "rpc/controller_client.h"
 #include "rpc/snapshot_methods.h"
+#include "rpc/volume_limits.h"
 
 namespace cleat {
 
@@ -18,5 +19,9 @@ Task<Result<proto::SnapshotList>> ListSnapshots(ControllerClient& controllers,
 // Fails with kNotFound if the snapshot does not exist.
 Task<Status> DeleteSnapshot(ControllerClient& controllers, std::string volume_name,
                             std::string name, Duration timeout);
+Task<Result<proto::VolumeSummary>> CloneVolume(ControllerClient& controllers,
+                                               std::string volume_name, std::string snapshot_name,
+                                               std::string clone_name, VolumeLimits limits,
+                                               uint64_t request_token, Duration timeout);
 
 }  // namespace cleat

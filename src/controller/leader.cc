@@ -135,6 +135,7 @@ Task<> Leader::RunTicks() {
     reconciler_->ResumeDeferredChunks();
     revocations_.StoreCollectedIds();
     snapshots_.ResumeMarkers();
+    clones_.ResumeCreations();
     CheckOwnClock();
   }
 }

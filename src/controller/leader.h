@@ -11,6 +11,7 @@
 #include "controller/restore/summary_publisher.h"
 #include "controller/revocation_service.h"
 #include "controller/sliced_queue.h"
+#include "controller/snapshots/clone_service.h"
 #include "controller/snapshots/snapshot_service.h"
 
 namespace cleat {
@@ -32,6 +33,7 @@ class Leader {
   BackupService& GetBackupService() { return backups_; }
   RevocationService& GetRevocationService() { return revocations_; }
   SnapshotService& GetSnapshotService() { return snapshots_; }
+  CloneService& GetCloneService() { return clones_; }
   // Lets pending reviews of chunks finish first.
   Task<Result<proto::ClusterStatus>> GetClusterStatus();
   proto::ClusterStatus BuildStatus() const;
@@ -65,6 +67,7 @@ class Leader {
   BackupService backups_;
   RevocationService revocations_{context_};
   SnapshotService snapshots_{context_, verifier_};
+  CloneService clones_{context_};
   PeerProber prober_{context_};
   bool has_wrong_clock_ = false;
   // These start with the term.

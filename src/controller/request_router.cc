@@ -281,6 +281,9 @@ void ServeSnapshotMethods(Router& router) {
   router.ServeTask(kDeleteSnapshot, [](Leader& leader, const auto&... arguments) {
     return leader.GetSnapshotService().DeleteSnapshot(arguments...);
   });
+  router.ServeTask(kCloneVolume, [](Leader& leader, const auto&... arguments) {
+    return leader.GetCloneService().CloneVolume(arguments...);
+  });
 }
 
 void ServeClusterMethods(Router& router) {

@@ -24,6 +24,11 @@ struct ReplicaRecord {
   // The `added_version` of a forced recovery's source. Its shard has stored a version at least this
   // high, so it never creates the replica again (M2).
   static constexpr uint64_t kRecoverySourceVersion = 1;
+  // That of a clone's members that exist before their record, and so are never created empty
+  // (X13). It is below the version of any chunk's first record.
+  static constexpr uint64_t kClonedVersion = 2;
+
+  bool IsCloned() const { return added_version == kClonedVersion; }
 
   ReplicaId id;  // Zero in an unused slot.
   NodeId node;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/units.h"
+#include "rpc/admin.pb.h"
 #include "rpc/snapshot.pb.h"
 #include "rpc/wire.h"
 
@@ -25,5 +26,14 @@ inline constexpr Method<proto::DeleteSnapshotRequest, Empty> kDeleteSnapshot{142
 // X2. From the leader to a node, which answers at once. See Sequencer::MarkSnapshots.
 inline constexpr Method<proto::MarkSnapshotsRequest, proto::MarkSnapshotsResponse> kMarkSnapshots{
     143, kControllers};
+
+// X13. Answers once the clone is complete. One that makes no progress for kSnapshotTimeout is
+// deleted, and its creation fails with kCancelled.
+inline constexpr Method<proto::CloneVolumeRequest, proto::VolumeSummary> kCloneVolume{
+    144, kAdministrators};
+// From the leader to a node, which answers within kCloneReplicasWait. It never replaces a replica.
+inline constexpr Method<proto::CloneReplicasRequest, proto::CloneReplicasResponse> kCloneReplicas{
+    145, kControllers};
+inline constexpr Duration kCloneReplicasWait = 1s;
 
 }  // namespace cleat

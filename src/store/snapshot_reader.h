@@ -41,8 +41,11 @@ class SnapshotReader {
   // Returns the start of `range` in which no snapshot has more than about `max_data_bytes`.
   ByteRange ClipToDataBytes(ByteRange range, uint64_t max_data_bytes) const;
 
- private:
+  // ---- Only for the store
+
   Task<Status> WaitForCut(SnapshotId id);
+
+ private:
   Result<Layer> FindLayer(SnapshotId id) const;
   Task<Result<Buffer>> ReadLayer(SnapshotId id, ByteRange range, WorkClass work_class);
   Task<Result<SnapshotChanges>> ScanLayers(SnapshotId id, SnapshotId base_id, ByteRange range,

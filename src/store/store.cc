@@ -7,6 +7,7 @@
 #include <deque>
 #include <utility>
 
+#include "base/blocks.h"
 #include "base/crc32c.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
@@ -17,6 +18,12 @@
 
 namespace cleat {
 namespace {
+
+// A clone's log continues above every seq in its layers. The replicas of a chunk may know slightly
+// different bounds for one cut, and rounding gives them the same checkpoint.
+constexpr Seq kCloneSeqAlignment = Seq{1} << 32;
+// Shared layers are not merged, and each is listed in the metadata entries.
+constexpr size_t kMaxCloneLayers = 1024;
 
 std::string GetFilePrefix(uint64_t shard_index) {
   return fmt::format("{}{}-", kStoreFilePrefix, shard_index);
@@ -62,6 +69,8 @@ class LocalStore final : public Store {
   std::shared_ptr<StoredReplica> FindReplica(ChunkId chunk) override;
   Task<Status> CreateReplica(ChunkId chunk, ReplicaId replica_id, Epoch sealed_epoch,
                              WriterEpoch writer_epoch) override;
+  Task<Status> CloneReplica(ChunkId source, SnapshotId id, ChunkId chunk,
+                            ReplicaId replica_id) override;
   Task<Status> DeleteReplica(ChunkId chunk) override;
   Task<Status> SetAssignmentVersion(uint64_t version) override;
   uint64_t GetAssignmentVersion() const override { return assignment_version_; }
@@ -93,6 +102,11 @@ class LocalStore final : public Store {
   }
   std::shared_ptr<LocalReplica> MakeReplica(ReplicaMetadata metadata,
                                             std::shared_ptr<LogEntry> entry);
+  // Assigns `metadata.image_id`. The caller makes the replica durable.
+  Result<std::shared_ptr<LocalReplica>> AddReplica(ReplicaMetadata metadata, ReplicaId replica_id);
+  Task<Status> AddClone(std::shared_ptr<LocalReplica> source, SnapshotId id, ChunkId chunk,
+                        ReplicaId replica_id);
+  void RecoverSharedFiles();
   Status ReplayEntry(std::shared_ptr<LogEntry> entry, RecoveredState& state);
   Status RebuildReplicas(std::vector<std::shared_ptr<LogEntry>> entries);
   Task<Status> RecoverOverflowFile(std::string name);
@@ -182,6 +196,18 @@ Status LocalStore::RebuildReplicas(std::vector<std::shared_ptr<LogEntry>> entrie
   return {};
 }
 
+void LocalStore::RecoverSharedFiles() {
+  const auto is_clone = [](const auto& entry) { return entry.second->HasLayerOrigins(); };
+  if (std::ranges::none_of(replicas_, is_clone)) return;
+  absl::flat_hash_map<std::string_view, Image*> images_by_name;
+  for (const auto& [chunk, replica] : replicas_) {
+    for (const std::shared_ptr<Image>& image : replica->GetImageStack().GetImages()) {
+      const auto [first, is_new] = images_by_name.try_emplace(image->GetFileName(), image.get());
+      if (!is_new) image->ShareFile(*first->second);
+    }
+  }
+}
+
 Task<Status> LocalStore::RecoverOverflowFile(std::string name) {
   CLEAT_CO_ASSIGN_OR_RETURN(const auto file, co_await OverflowFile::Open(images_.disk, name));
   if (file->GetEntries().empty()) unusable_files_.push_back(std::move(name));
@@ -213,6 +239,7 @@ Task<> LocalStore::RemoveUnusableFiles() {
 Task<Status> LocalStore::Recover(std::vector<std::shared_ptr<LogEntry>> entries,
                                  absl::btree_set<std::string> files) {
   CLEAT_CO_RETURN_IF_ERROR(RebuildReplicas(std::move(entries)));
+  RecoverSharedFiles();
   TaskWindow version_checks;
   for (const auto& [chunk, replica] : replicas_) {
     version_checks.Add(replica->RecoverImages());
@@ -267,25 +294,70 @@ Task<Status> LocalStore::CreateReplica(ChunkId chunk, ReplicaId replica_id, Epoc
         state.replica_id != replica_id && !CLEAT_MUTATION("reuse_files_of_other_replica");
     if (is_other_replica || state.is_damaged) std::ignore = DeleteReplica(chunk);
   }
+  if (replicas_.contains(chunk) && replicas_[chunk]->IsBeingCloned()) {
+    std::ignore = DeleteReplica(chunk);
+  }
   if (!replicas_.contains(chunk)) {
-    // Metadata entries live in the log, and must leave room for records. The slack is for replicas
-    // that are unassigned and not deleted yet.
-    const LogLimits& limits = log_.GetLimits();
-    const uint64_t max_replica_count = 2 * limits.GetMaxReplicaCount();
-    if (replicas_.size() >= max_replica_count) {
-      return MakeCompletedTask(Status(StatusCode::kNoSpace,
-                                      "a log of {} bytes holds at most {} replicas",
-                                      limits.capacity_bytes + kSuperblockBytes, max_replica_count));
-    }
-    // Generations repeat after a wipe and on other disks, and replica IDs do not.
-    if (static_cast<uint32_t>(last_image_id_) == 0)
-      last_image_id_ += ComputeCrc32c(ViewBytes(replica_id)) / 2;
-    replicas_[chunk] = MakeReplica({.image_id = ++last_image_id_,
-                                    .chunk = chunk,
-                                    .checkpoint = {0, RequestTable(writer_epoch)}},
-                                   nullptr);
+    const auto added =
+        AddReplica({.chunk = chunk, .checkpoint = {0, RequestTable(writer_epoch)}}, replica_id);
+    if (!added.ok()) return MakeCompletedTask(Status(added.status()));
   }
   return replicas_[chunk]->SetIdentity(replica_id, sealed_epoch);
+}
+
+Result<std::shared_ptr<LocalReplica>> LocalStore::AddReplica(ReplicaMetadata metadata,
+                                                             ReplicaId replica_id) {
+  // Metadata entries live in the log, and must leave room for records. The slack is for replicas
+  // that are unassigned and not deleted yet.
+  const LogLimits& limits = log_.GetLimits();
+  const uint64_t max_replica_count = 2 * limits.GetMaxReplicaCount();
+  if (replicas_.size() >= max_replica_count) {
+    return Status(StatusCode::kNoSpace, "a log of {} bytes holds at most {} replicas",
+                  limits.capacity_bytes + kSuperblockBytes, max_replica_count);
+  }
+  // Generations repeat after a wipe and on other disks, and replica IDs do not.
+  if (static_cast<uint32_t>(last_image_id_) == 0)
+    last_image_id_ += ComputeCrc32c(ViewBytes(replica_id)) / 2;
+  metadata.image_id = ++last_image_id_;
+  const ChunkId chunk = metadata.chunk;
+  return replicas_[chunk] = MakeReplica(std::move(metadata), nullptr);
+}
+
+Task<Status> LocalStore::CloneReplica(ChunkId source, SnapshotId id, ChunkId chunk,
+                                      ReplicaId replica_id) {
+  if (!FindReplica(source)) {
+    return MakeCompletedTask(Status(StatusCode::kNotFound, "chunk {} has no replica", source));
+  }
+  const std::shared_ptr<LocalReplica> replica = replicas_[source];
+  return replica->Detach(AddClone(replica, id, chunk, replica_id));
+}
+
+Task<Status> LocalStore::AddClone(std::shared_ptr<LocalReplica> source, SnapshotId id,
+                                  ChunkId chunk, ReplicaId replica_id) {
+  CLEAT_CO_ASSIGN_OR_RETURN(const CloneBase base, co_await source->LockCloneBase(id));
+  if (replicas_.contains(chunk)) {
+    co_return Status(StatusCode::kAlreadyExists, "chunk {} has a replica", chunk);
+  }
+  if (base.layers.frozen.size() > kMaxCloneLayers) {
+    co_return Status(StatusCode::kTooLarge,
+                     "the snapshot has {} layers, and the limit is {}; delete earlier clones",
+                     base.layers.frozen.size(), kMaxCloneLayers);
+  }
+  const Seq seq = AlignUp(base.cut_seq + 1, kCloneSeqAlignment);
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto clone, AddReplica({.chunk = chunk,
+                                                          .started_epoch = kCloneEpoch,
+                                                          .started_last_seq = seq,
+                                                          .checkpoint = {seq, RequestTable()},
+                                                          .stable_epoch = kCloneEpoch,
+                                                          .layers = base.layers},
+                                                         replica_id));
+  for (const Layer& layer : base.layers.frozen) {
+    clone->GetImageStack()
+        .GetImage(layer.number)
+        .ShareFile(source->GetImageStack().GetImage(layer.number));
+  }
+  CLEAT_COVER("store_cloned_replica");
+  co_return co_await clone->SetIdentity(replica_id, kCloneEpoch);
 }
 
 Task<Status> LocalStore::DeleteReplica(ChunkId chunk) {

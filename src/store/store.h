@@ -70,6 +70,13 @@ class Store {
   // Returns null if there is none.
   virtual std::shared_ptr<StoredReplica> FindReplica(ChunkId chunk) = 0;
 
+  // Y8. Creates a replica of `chunk` that has the contents of a snapshot of `source`, and shares
+  // its files. It has started kCloneEpoch. Completes when it is durable, and continues if the Task
+  // is dropped. Fails with kAlreadyExists if `chunk` has a replica, and otherwise as
+  // SnapshotReader.
+  virtual Task<Status> CloneReplica(ChunkId source, SnapshotId id, ChunkId chunk,
+                                    ReplicaId replica_id) = 0;
+
   // The next three take effect in the order of the calls, and complete when durable. Thousands may
   // be in progress, and they share disk writes. An empty replica needs no file and no descriptor.
 

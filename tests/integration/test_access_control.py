@@ -33,7 +33,7 @@ METHODS = {
         58: {"controller"},  # Probe a peer.
         60: CHUNKSERVERS,  # A starting peer's message.
         59: CHUNKSERVERS,  # Remaining lease.
-        143: {"controller"},  # Snapshot markers.
+        **dict.fromkeys([143, 145], {"controller"}),  # Snapshot markers, cloned replicas.
         120: ADMINISTRATORS,  # Node load.
     },
     "controller": {
@@ -44,6 +44,7 @@ METHODS = {
         **dict.fromkeys([80, 81, 82, 83, 85, 86, 87], ADMINISTRATORS),  # Other volume commands.
         **dict.fromkeys([140, 142], WRITERS),  # Create and delete a snapshot.
         141: READERS,  # List snapshots.
+        144: ADMINISTRATORS,  # Clone.
         116: READERS,  # Publish a reader's state.
         117: WRITERS,  # List those states.
         **dict.fromkeys([90, 91, 92, 93, 94, 100, 101, 110, 111, 121], ADMINISTRATORS),

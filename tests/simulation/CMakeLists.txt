@@ -24,9 +24,11 @@ endfunction()
 if(CLEAT_TEST_HOOKS AND CLEAT_SANITIZERS)
   add_test(NAME simulator_quick_seeds COMMAND cleat-simulator --seeds 60)
   add_test(NAME simulator_snapshot_seeds COMMAND cleat-simulator --faults snapshots --seeds 15)
+  add_test(NAME simulator_clone_seeds COMMAND cleat-simulator --faults clones --seeds 5)
 elseif(CLEAT_TEST_HOOKS)
   add_test(NAME simulator_quick_seeds COMMAND cleat-simulator --seeds 1000)
   add_test(NAME simulator_snapshot_seeds COMMAND cleat-simulator --faults snapshots --seeds 200)
+  add_test(NAME simulator_clone_seeds COMMAND cleat-simulator --faults clones --seeds 60)
   add_test(NAME simulator_failed_seeds
            COMMAND cleat-simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/failed_seeds.txt)
   add_test(NAME simulator_mutations

@@ -165,7 +165,8 @@ bool AssignmentTable::CanVote(const ChunkRecord& record) const {
   if (record.IsForcedRecovery()) return archive_.GetSavedVersion() >= record.GetForcedVersion();
   const uint8_t index = *FindOwnIndex(record);
   // A restore finds the members of a new chunk only in these records.
-  if (record.version == record.replicas[index].added_version && archive_.IsUnsaved(record.chunk)) {
+  const ReplicaRecord& own = record.replicas[index];
+  if ((record.version == own.added_version || own.IsCloned()) && archive_.IsUnsaved(record.chunk)) {
     return false;
   }
   return index != kLearnerIndex && !archive_.IsSavedAsLearner(record.replicas[index].id);
@@ -183,7 +184,7 @@ ChunkAssignment AssignmentTable::MakeAssignment(const ChunkRecord& record) const
   }
   return {.chunk = record.chunk,
           .replica_id = own.id,
-          .added_version = own.added_version,
+          .added_version = own.IsCloned() ? 0 : own.added_version,
           .initial_writer_epoch = record.initial_writer_epoch,
           .epoch = record.epoch,
           .can_vote = CanVote(record),

@@ -46,6 +46,10 @@ class RunningChunkserver final : public Chunkserver {
       shard_calls_.Add(
           SendShardResult(context_.shard.MarkSnapshots(std::move(request.body)), responder));
     });
+    context_.rpc.Serve(kCloneReplicas, [this](auto request, const Responder& responder) {
+      shard_calls_.Add(
+          SendShardResult(context_.shard.CloneReplicas(std::move(request.body)), responder));
+    });
     runner_ = Run();
   }
 

@@ -1,6 +1,7 @@
 #include "chunkserver/node/shard_host.h"
 
 #include "base/task_group.h"
+#include "chunkserver/node/replica_cloner.h"
 #include "replication/peer_support.h"
 #include "store/migration/log_migration.h"
 #include "store/retrying_disk.h"
@@ -146,6 +147,11 @@ struct ShardHost::Remote {
     return response;
   }
 
+  Task<Result<proto::CloneReplicasResponse>> CloneReplicas(proto::CloneReplicasRequest request) {
+    if (!shard) co_return Status(StatusCode::kUnavailable, "the shard is not running");
+    co_return co_await cleat::CloneReplicas(*thread.runtime, *store, std::move(request));
+  }
+
   void Stop() {
     tasks.CancelAll();
     if (shard) has_unconfirmed_replicas = shard->BuildReport().has_unconfirmed_replicas;
@@ -243,6 +249,12 @@ Task<Result<proto::MarkSnapshotsResponse>> ShardHost::MarkSnapshots(
   return Call<Result<proto::MarkSnapshotsResponse>>([request = std::move(request)](Remote& remote) {
     return MakeCompletedTask(remote.MarkSnapshots(request));
   });
+}
+
+Task<Result<proto::CloneReplicasResponse>> ShardHost::CloneReplicas(
+    proto::CloneReplicasRequest request) {
+  return Call<Result<proto::CloneReplicasResponse>>(
+      [request = std::move(request)](Remote& remote) { return remote.CloneReplicas(request); });
 }
 
 bool ShardHost::HasReportChanged() const { return remote_->has_report_changed; }

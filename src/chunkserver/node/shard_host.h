@@ -29,6 +29,7 @@ class ShardHost {
   // Those of the requested replicas that the store has. Fails unless the store is open.
   Task<Result<proto::ReplicaLogs>> ListReplicaLogs(proto::ReplicaLogsRequest request);
   Task<Result<proto::MarkSnapshotsResponse>> MarkSnapshots(proto::MarkSnapshotsRequest request);
+  Task<Result<proto::CloneReplicasResponse>> CloneReplicas(proto::CloneReplicasRequest request);
 
   // Whether the shard has signalled a change, or applied a new version, since the last report.
   bool HasReportChanged() const;

@@ -256,6 +256,10 @@ class Inspector {
       if (!status.ok()) continue;
       AddExport(images_.emplace_back(), path, damage);
       errors_.push_back(fmt::format("{} lacks the writes that only the log has", path.string()));
+      if (images.paths.begin()->first != 0) {
+        errors_.push_back(
+            fmt::format("if {} is of a clone, it lacks the blocks of its snapshot", path.string()));
+      }
     }
   }
 

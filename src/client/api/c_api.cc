@@ -298,6 +298,21 @@ cleat_status cleat_delete_snapshot(cleat_client* client, const char* volume_name
       }));
 }
 
+cleat_status cleat_clone_volume(cleat_client* client, const char* volume_name,
+                                const char* snapshot_name, const char* clone_name,
+                                int64_t timeout_us) {
+  const MemoryReserve::Scope reserve;
+  if (snapshot_name == nullptr) return ReportStatus(CheckNotNull(snapshot_name, "snapshot_name"));
+  if (clone_name == nullptr) return ReportStatus(CheckNotNull(clone_name, "clone_name"));
+  const auto clone = [&](ControllerClient& controllers) {
+    const uint64_t request_token = client->thread->GetIoThread().GetRuntime().random() | 1;
+    return CloneVolume(controllers, volume_name, snapshot_name, clone_name, {}, request_token,
+                       ToDuration(timeout_us));
+  };
+  return ReportStatus(
+      CallAboutVolume<Result<proto::VolumeSummary>>(client, volume_name, clone).status());
+}
+
 cleat_status cleat_read(cleat_volume* volume, uint64_t offset, void* data, size_t length) {
   const MemoryReserve::Scope reserve;
   return ReportStatus(ExecuteAndWait(volume, MakeRead(offset, data, length), nullptr));

@@ -208,6 +208,9 @@ VolumeState& ClusterState::ApplyVolume(proto::VolumeRecord record, Revision revi
     for (const ChunkState& chunk : volume.chunks) LogAssignmentChange(chunk, record.version());
   }
   if (record.needs_snapshot_markers()) snapshot_changes.insert(VolumeId{record.volume_id()});
+  if (record.has_clone_source() && volume.revision == 0) {
+    unfinished_clones.insert(VolumeId{record.volume_id()});
+  }
   volume.record = std::move(record);
   volume.revision = revision;
   while (volume.chunks.size() < GetChunkCount(volume.record.size_bytes())) {

@@ -43,6 +43,7 @@ class ClusterState {
   absl::btree_map<NodeId, proto::NodeBoot> reported_boots;  // The latest from before the restore.
   SummaryChange summary_change = SummaryChange::kUrgent;    // Since it was last published.
   absl::btree_set<VolumeId> snapshot_changes;               // For SnapshotService::ResumeMarkers.
+  absl::btree_set<VolumeId> unfinished_clones;              // For CloneService::ResumeCreations.
 
   NodeState* FindNode(NodeId id) const;
   VolumeState* FindVolume(VolumeId id) const;

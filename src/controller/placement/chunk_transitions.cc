@@ -110,6 +110,24 @@ void CreateChunk(LeaderContext& context, ChunkState& chunk, const Copyset& copys
   context.writer.WriteChunk(chunk, record);
 }
 
+void CreateClonedChunk(LeaderContext& context, ChunkState& chunk,
+                       const std::array<ReplicaRecord, kReplicaCount>& members) {
+  ChunkRecord record{.chunk = chunk.record.chunk, .epoch = kCloneEpoch};
+  std::ranges::copy(members, record.replicas.begin());
+  Copyset candidates;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    const ReplicaRecord& member = members[index].IsCloned()
+                                      ? members[index]
+                                      : *std::ranges::find_if(members, &ReplicaRecord::IsCloned);
+    candidates[index] = context.state.FindNode(member.node);
+  }
+  const NodeState& primary = *candidates[SelectFirstPrimary(context.state, chunk, candidates)];
+  const auto primary_index =
+      std::ranges::find(members, primary.id, &ReplicaRecord::node) - members.begin();
+  SetGrant(context, record, static_cast<uint8_t>(primary_index), primary);
+  context.writer.WriteChunk(chunk, record);
+}
+
 bool GrantNextEpoch(LeaderContext& context, ChunkState& chunk) {
   if (FindAwaitedMember(chunk) != nullptr) return false;
   ChunkRecord record = chunk.record;

@@ -10,6 +10,10 @@ namespace cleat {
 
 // Stores a record with three empty replicas and a grant, for a new or an unverified chunk.
 void CreateChunk(LeaderContext& context, ChunkState& chunk, const Copyset& copyset);
+// X13. Stores a record with `members`, of which at least two are cloned, and a grant to one of
+// those.
+void CreateClonedChunk(LeaderContext& context, ChunkState& chunk,
+                       const std::array<ReplicaRecord, kReplicaCount>& members);
 // Grants the next epoch, which changes the membership if the learner is ready (M1). Returns false
 // if no member could serve it.
 bool GrantNextEpoch(LeaderContext& context, ChunkState& chunk);

@@ -212,8 +212,9 @@ void Reconciler::Review(ChunkState& chunk) {
 }
 
 void Reconciler::PlaceChunk(ChunkState& chunk) {
-  if (!verifier_.PrepareNewChunks(*state_.FindVolume(chunk.record.chunk.volume)))
-    return Defer(chunk);
+  const VolumeState& volume = *state_.FindVolume(chunk.record.chunk.volume);
+  if (volume.record.has_clone_source()) return;  // See CloneCreator.
+  if (!verifier_.PrepareNewChunks(volume)) return Defer(chunk);
   std::optional<Copyset> copyset = SelectCopyset(state_, chunk);
   // The volume's size is stored, so no writer can open it until this chunk exists.
   if (!copyset && context_.Now() >= context_.elected_at + kDegradedPlacementDelay) {

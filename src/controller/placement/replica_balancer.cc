@@ -85,6 +85,8 @@ std::vector<NodeState*> ReplicaBalancer::ListFullSources() const {
 bool ReplicaBalancer::MoveReplica(ChunkState& chunk, NodeState& source) {
   const auto index =
       static_cast<uint8_t>(std::ranges::find(chunk.nodes, &source) - chunk.nodes.begin());
+  // Moving a clone would copy the blocks that it shares, and free none of them.
+  if (!source.is_slow && chunk.record.replicas[index].IsCloned()) return false;
   // A slow node's own replica may lag.
   const bool is_movable = source.is_slow ? IsChunkUndisturbed(context_, chunk) &&
                                                !chunk.has_unrepairable_data &&

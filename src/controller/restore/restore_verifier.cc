@@ -433,7 +433,7 @@ RestoreVerifier::ReplicaReport RestoreVerifier::CheckReport(ChunkId chunk,
   }
   if (!has_reported) return ReplicaReport::kAbsent;
   if (is_listed && listed->second == replica.id) return ReplicaReport::kHeld;
-  const bool is_uncreated = replica.disk == node->GetDisk() &&
+  const bool is_uncreated = replica.disk == node->GetDisk() && !replica.IsCloned() &&
                             IdSet(session.stats.version_gaps()).Contains(replica.added_version);
   return is_uncreated ? ReplicaReport::kNeverCreated : ReplicaReport::kAbsent;
 }

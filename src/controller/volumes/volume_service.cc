@@ -52,6 +52,9 @@ Result<VolumeState*> FindVolume(ClusterState& state, std::string_view name) {
   }
   VolumeState* volume = state.FindVolumeByName(name);
   if (volume == nullptr) return Status(StatusCode::kNotFound, "volume {} does not exist", name);
+  if (volume->record.has_clone_source()) {
+    return Status(StatusCode::kUnavailable, "volume {} is being cloned", name);
+  }
   return volume;
 }
 
@@ -241,17 +244,6 @@ Result<VolumeId> CheckIsRetry(const VolumeState& existing,
   return Status(StatusCode::kAlreadyExists, "volume {} already exists", request.name());
 }
 
-proto::VolumeRecord MakeVolumeRecord(VolumeId id, const proto::CreateVolumeRequest& request) {
-  proto::VolumeRecord volume;
-  volume.set_volume_id(id.value);
-  volume.set_name(request.name());
-  volume.set_size_bytes(request.size_bytes());
-  volume.set_creation_token(request.request_token());
-  volume.set_has_all_acknowledgments(true);
-  EncodeLimits(DecodeLimits(request), volume);
-  return volume;
-}
-
 // Sets the results of the first waiting creations. They share a transaction, since each changes the
 // cluster's record. The caller holds its `write_lock`.
 Task<> StoreWaitingVolumes(LeaderContext& context) {
@@ -433,6 +425,17 @@ absl::btree_set<uint64_t> HandleUnansweredChunks(LeaderContext& context, VolumeS
 
 }  // namespace
 
+proto::VolumeRecord MakeVolumeRecord(VolumeId id, const proto::CreateVolumeRequest& request) {
+  proto::VolumeRecord volume;
+  volume.set_volume_id(id.value);
+  volume.set_name(request.name());
+  volume.set_size_bytes(request.size_bytes());
+  volume.set_creation_token(request.request_token());
+  volume.set_has_all_acknowledgments(true);
+  EncodeLimits(DecodeLimits(request), volume);
+  return volume;
+}
+
 Result<VolumeState*> FindPermittedVolume(ClusterState& state, std::string_view name,
                                          const PeerIdentity& peer) {
   CLEAT_ASSIGN_OR_RETURN(VolumeState* const volume, FindVolume(state, name));
@@ -545,8 +548,9 @@ Task<Result<Empty>> DeleteVolume(LeaderContext& context, proto::DeleteVolumeRequ
 
 proto::VolumeList ListVolumes(const ClusterState& state) {
   proto::VolumeList list;
-  for (const auto& [name, volume] : state.GetVolumesByName())
-    *list.add_volumes() = Summarize(*volume);
+  for (const auto& [name, volume] : state.GetVolumesByName()) {
+    if (!volume->record.has_clone_source()) *list.add_volumes() = Summarize(*volume);
+  }
   return list;
 }
 

@@ -10,6 +10,7 @@
 
 namespace cleat {
 
+proto::VolumeRecord MakeVolumeRecord(VolumeId id, const proto::CreateVolumeRequest& request);
 Result<VolumeState*> FindPermittedVolume(ClusterState& state, std::string_view name,
                                          const PeerIdentity& peer);
 // Fails with kUnavailable during another change. Several requests may resume after one commit, so

@@ -210,6 +210,7 @@ Task<Status> Image::RemoveFile() {
   for (uint64_t index = 0; index < summary_.mapped_pages.size() * 64; ++index) {
     if (IsMapped(index)) context_.pages.Erase({cache_key_, index});
   }
+  if (std::exchange(sharing_token_, nullptr).use_count() > 1) co_return Status();
   const Status status = co_await context_.disk.Remove(file_name_);
   co_return status.code() == StatusCode::kNotFound ? Status() : status;
 }

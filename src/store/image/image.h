@@ -166,7 +166,11 @@ class Image {
   // Punches out both slots of blocks that no read will reach, even after a crash.
   Task<Status> FreeBlocks(ByteRange range);
 
-  // No read or update is in progress.
+  // Y8. `other` is another replica's frozen layer in the same file. Takes its summary.
+  void ShareFile(Image& other);
+  bool IsShared() const { return sharing_token_.use_count() > 1; }
+
+  // No read or update is in progress. The last replica that shares the file removes it.
   Task<Status> RemoveFile();
 
  private:
@@ -232,6 +236,7 @@ class Image {
   Seq max_seq_ = kUnknownSeq;
   ByteRange hidden_range_;  // See UnmapSpans.
   std::string file_name_;
+  std::shared_ptr<void> sharing_token_;  // See ShareFile.
   ImageSummary summary_;
   ReadErrorStreak table_errors_;                       // Of updates.
   std::map<uint64_t, ReadErrorStreak> sector_errors_;  // By file offset. See TrackBadSectors.

@@ -128,6 +128,14 @@ Task<Status> Image::LoadSummary(uint32_t slot_index, uint32_t crc, uint64_t upda
   co_return Status();
 }
 
+void Image::ShareFile(Image& other) {
+  CLEAT_CHECK(file_name_ == other.file_name_ && &stack_ != &other.stack_);
+  if (!other.sharing_token_) other.sharing_token_ = std::make_shared<char>();
+  sharing_token_ = other.sharing_token_;
+  summary_ = other.summary_;
+  stack_.AddFrozenPages(*this);
+}
+
 Task<> Image::UnmapSpans(ByteRange range, uint64_t data_bytes) {
   CLEAT_CHECK(range.offset % kTablePageSpanBytes == 0 && range.length % kTablePageSpanBytes == 0);
   hidden_range_ = range;

@@ -34,6 +34,11 @@ Image* ImageStack::FindPageOwner(uint64_t page_index, LayerNumber max_number) co
   return nullptr;
 }
 
+size_t ImageStack::CountSharedLayers() const {
+  return static_cast<size_t>(
+      images_.rend() - std::ranges::find_if(images_.rbegin(), images_.rend(), &Image::IsShared));
+}
+
 void ImageStack::PushHead(std::shared_ptr<Image> image) {
   if (!images_.empty()) {
     CLEAT_CHECK(image->GetNumber() > GetHead().GetNumber());

@@ -22,6 +22,8 @@ class ImageStack {
   LayerNumber GetNextNumber(LayerNumber number) const;
   // Y2. Returns the newest image through `max_number` that has the table page, or null.
   Image* FindPageOwner(uint64_t page_index, LayerNumber max_number) const;
+  // Y8. Counts the layers through the newest one whose file another replica has too.
+  size_t CountSharedLayers() const;
   // Covers every read of the images.
   OperationBarrier& GetReaders() { return readers_; }
 

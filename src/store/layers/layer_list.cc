@@ -46,10 +46,32 @@ const Layer* LayerList::FindSnapshotAfter(SnapshotId id) const {
   return found == frozen.end() ? nullptr : &*found;
 }
 
+const LayerOrigin* LayerList::FindOrigin(LayerNumber number) const {
+  const auto found = std::ranges::lower_bound(origins, number, {}, &LayerOrigin::last_number);
+  return found == origins.end() ? nullptr : &*found;
+}
+
 Layer& LayerList::GetLayer(LayerNumber number) {
   const auto found = std::ranges::find(frozen, number, &Layer::number);
   CLEAT_CHECK(found != frozen.end());
   return *found;
+}
+
+LayerList MakeCloneLayers(const LayerList& source, const LayerOrigin& origin) {
+  LayerList clone;
+  for (Layer layer : source.frozen) {
+    if (layer.number > origin.last_number || layer.update_count == 0) continue;
+    layer.cut = {};
+    clone.frozen.push_back(layer);
+    clone.head_number = clone.last_number = layer.number + 1;
+    const LayerOrigin* inherited = source.FindOrigin(layer.number);
+    const LayerOrigin& creator = inherited != nullptr ? *inherited : origin;
+    if (clone.origins.empty() || clone.origins.back().image_id != creator.image_id) {
+      clone.origins.push_back(creator);
+    }
+    clone.origins.back().last_number = layer.number;
+  }
+  return clone;
 }
 
 void AppendLayerList(const LayerList& layers, std::string& bytes) {
@@ -73,6 +95,37 @@ bool ConsumeLayerList(std::string_view& bytes, LayerList& layers) {
     min_number = uint64_t{layer.number} + 1;
   }
   return is_valid && layers.head_number >= min_number && layers.last_number >= layers.head_number;
+}
+
+void AppendLayerOrigins(const LayerList& layers, std::string& bytes) {
+  AppendVarint(layers.origins.size(), bytes);
+  for (const LayerOrigin& origin : layers.origins) {
+    AppendVarint(origin.last_number, bytes);
+    AppendVarint(origin.image_id, bytes);
+    AppendVarint(origin.file_stem.size(), bytes);
+    bytes += origin.file_stem;
+  }
+}
+
+bool ConsumeLayerOrigins(std::string_view& bytes, LayerList& layers) {
+  const std::optional<uint64_t> origin_count = ConsumeVarint(bytes);
+  if (!origin_count) return false;
+  for (uint64_t min_number = 0; layers.origins.size() < *origin_count;) {
+    const std::optional<uint64_t> last_number = ConsumeVarint(bytes);
+    const std::optional<uint64_t> image_id = ConsumeVarint(bytes);
+    const std::optional<uint64_t> stem_bytes = ConsumeVarint(bytes);
+    if (!last_number || !image_id || !stem_bytes || *stem_bytes > bytes.size() ||
+        *last_number < min_number || *last_number >= layers.last_number) {
+      return false;
+    }
+    const std::string_view stem = bytes.substr(0, *stem_bytes);
+    if (stem.find('/') != std::string_view::npos) return false;
+    layers.origins.push_back(
+        {static_cast<LayerNumber>(*last_number), *image_id, std::string(stem)});
+    bytes.remove_prefix(stem.size());
+    min_number = *last_number + 1;
+  }
+  return true;
 }
 
 }  // namespace cleat

@@ -26,11 +26,21 @@ struct Layer {
   bool is_updating = false;
 };
 
+// The replica that created the files of a clone's images through `last_number` (Y8).
+struct LayerOrigin {
+  bool operator==(const LayerOrigin&) const = default;
+
+  LayerNumber last_number = 0;
+  uint64_t image_id = 0;
+  std::string file_stem;
+};
+
 // What a replica's metadata holds of its snapshots.
 struct LayerList {
   // Each returns null if there is none.
   const Layer* FindSnapshot(SnapshotId id) const;
   const Layer* FindSnapshotAfter(SnapshotId id) const;
+  const LayerOrigin* FindOrigin(LayerNumber number) const;
   // It exists.
   Layer& GetLayer(LayerNumber number);
   bool operator==(const LayerList&) const = default;
@@ -42,10 +52,18 @@ struct LayerList {
   // A copy has made the image reflect every record through this seq, even above the checkpoint.
   Seq copied_seq = 0;
   SnapshotCut copy_cut;  // The lowest of the blocks in the current pass of the copy (Y3).
+  std::vector<LayerOrigin> origins;  // Ascending. Later images are the replica's own.
 };
+
+// Y8. Returns the list of a clone of `source`, through its layer `origin.last_number`. `origin`
+// describes the replica of `source`.
+LayerList MakeCloneLayers(const LayerList& source, const LayerOrigin& origin);
 
 void AppendLayerList(const LayerList& layers, std::string& bytes);
 // Returns false if `bytes` is malformed.
 bool ConsumeLayerList(std::string_view& bytes, LayerList& layers);
+// The same for `layers.origins`, which those two omit.
+void AppendLayerOrigins(const LayerList& layers, std::string& bytes);
+bool ConsumeLayerOrigins(std::string_view& bytes, LayerList& layers);
 
 }  // namespace cleat

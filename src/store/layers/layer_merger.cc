@@ -19,12 +19,12 @@ constexpr uint64_t kMaxSpansPerMergeStep = 256;
 constexpr uint32_t kMaxHeadRounds = 3;
 constexpr Duration kHeadRoundPause = 60s;
 
-bool HasDeletedLayer(const LayerList& layers) {
-  return std::ranges::any_of(layers.frozen, &Layer::IsDeleted);
+bool HasDeletedLayer(std::span<const Layer> layers) {
+  return std::ranges::any_of(layers, &Layer::IsDeleted);
 }
 
 // An unfinished merge comes first: the blocks that its upper layer hides may be torn or freed.
-auto SelectDeletedLayer(const std::vector<Layer>& layers) {
+auto SelectDeletedLayer(std::span<const Layer> layers) {
   const auto unfinished = std::ranges::find_if(layers, [&](const Layer& layer) {
     return layer.IsDeleted() && layer.is_updating && &layer != &layers.back();
   });
@@ -78,9 +78,13 @@ LayerMerger::LayerMerger(const ReplicaParts& parts, LayerWriter& writer)
       writer_(writer),
       layers_(metadata_.GetNext().layers) {}
 
+std::span<const Layer> LayerMerger::GetUnsharedLayers() const {
+  return std::span(layers_.frozen).subspan(image_.GetStack().CountSharedLayers());
+}
+
 void LayerMerger::ScheduleMerge() {
-  if (!HasDeletedLayer(metadata_.GetDurable().layers) || !context_.merges_layers ||
-      std::exchange(is_merging_, true))
+  if (!HasDeletedLayer(metadata_.GetDurable().layers.frozen) || !context_.merges_layers ||
+      !HasDeletedLayer(GetUnsharedLayers()) || std::exchange(is_merging_, true))
     return;
   std::ignore = owner_.Detach(RunMerges());
 }
@@ -89,13 +93,13 @@ Task<Status> LayerMerger::RunMerges() {
   while (true) {
     co_await context_.images.scheduler.WaitForSlice(WorkClass::kRepair);
     if (!metadata_.CheckUsable().ok() || damage_.GetState().is_damaged ||
-        !HasDeletedLayer(layers_)) {
+        !HasDeletedLayer(GetUnsharedLayers())) {
       break;
     }
     // One replica at a time, so that a round ends before the replica's next checkpoint.
     Semaphore::Permit turn = co_await context_.merges.Acquire();
     Status status;
-    while (status.ok() && HasDeletedLayer(layers_)) status = co_await RunNextStep();
+    while (status.ok() && HasDeletedLayer(GetUnsharedLayers())) status = co_await RunNextStep();
     turn.reset();
     if (!status.ok()) co_await Sleep(context_.images.clock, kDiskRetryDelay);
   }
@@ -106,13 +110,14 @@ Task<Status> LayerMerger::RunMerges() {
 Task<Status> LayerMerger::RunNextStep() {
   const Semaphore::Permit lock = co_await writer_.AcquireLock();
   CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
-  const auto deleted = SelectDeletedLayer(layers_.frozen);
-  if (deleted == layers_.frozen.end()) co_return Status();
+  const std::span<const Layer> unshared = GetUnsharedLayers();
+  const auto deleted = SelectDeletedLayer(unshared);
+  if (deleted == unshared.end()) co_return Status();
   Image& lower = image_.GetStack().GetImage(deleted->number);
   if (!lower.HasContents()) {
     co_return co_await SaveAndRemoveFile(writer_.RemoveLayer(deleted->number));
   }
-  if (std::next(deleted) == layers_.frozen.end()) co_return co_await MergeHead();
+  if (std::next(deleted) == unshared.end()) co_return co_await MergeHead();
   Image& upper = image_.GetStack().GetImage(std::next(deleted)->number);
   const size_t span_count = upper.GetSummary().page_generations.size();
   const Status status = co_await MoveNextSpans(lower, upper);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+
 #include "store/layers/layer_writer.h"
 
 namespace cleat {
@@ -14,7 +16,7 @@ class LayerMerger {
   LayerMerger(const ReplicaParts& parts, LayerWriter& writer);
   LayerMerger(const LayerMerger&) = delete;
 
-  // Starts merging, if the durable metadata has a deleted layer.
+  // Starts merging, if the durable metadata has a deleted layer above all shared ones (Y8).
   void ScheduleMerge();
 
  private:
@@ -25,6 +27,7 @@ class LayerMerger {
     uint64_t data_bytes = 0;
   };
 
+  std::span<const Layer> GetUnsharedLayers() const;
   Task<Status> RunMerges();
   Task<Status> RunNextStep();
   // The only deleted layer is the last. Makes it the head if that is empty, and otherwise freezes

@@ -72,12 +72,12 @@ Task<Status> LayerWriter::FreezeHead(SnapshotCut cut) {
   Image& head = image_.GetBlocks();
   Layer layer{.number = head.GetNumber(), .is_updating = next.is_updating_image};
   if (head.HasContents()) {
+    // An image of an earlier release gets the table ID that a repair of a shared layer needs.
+    if (head.GetSummary().table_id == 0) head.CountUpdate();
     const Result<uint32_t> crc = co_await head.StoreSummary(layer.summary_slot_index);
     CLEAT_CO_RETURN_IF_ERROR(HandleWriteResult(crc.status()));
     layer.summary_crc = *crc;
     layer.update_count = head.GetSummary().update_count;
-    // An image that release 0.1.0 wrote has counted no update.
-    layer.update_count = std::max<uint64_t>(layer.update_count, 1);
   }
   CLEAT_COVER("store_froze_layer");
   image_.SetLayerCut(layers_.frozen.emplace_back(layer), cut);
@@ -132,7 +132,11 @@ Task<Status> LayerWriter::UpdateLayer(Image& image, const RangeSet& written, boo
     update.MarkWritten(range);
     if (replaces_blocks) update.MarkReplaced(range);
   }
-  image.CountUpdate();
+  // Y8. Every replica that shares the file accepts pages of its present generation, and must still
+  // find its stored summary.
+  const bool is_shared = image.IsShared();
+  CLEAT_CHECK(!is_shared || replaces_blocks);
+  if (!is_shared) image.CountUpdate();
   layers_.GetLayer(image.GetNumber()).update_count = image.GetSummary().update_count;
   layers_.GetLayer(image.GetNumber()).is_updating = true;
   CLEAT_CO_RETURN_IF_ERROR(co_await metadata_.SaveNext(/*is_requested=*/false));
@@ -143,7 +147,7 @@ Task<Status> LayerWriter::UpdateLayer(Image& image, const RangeSet& written, boo
   damage_.AddDamage(update.GetDamage().GetRanges());
   if (!status.ok()) update.Abort();
   CLEAT_CO_RETURN_IF_ERROR(HandleWriteResult(status));
-  CLEAT_CO_RETURN_IF_ERROR(co_await StoreSummary(image));
+  if (!is_shared) CLEAT_CO_RETURN_IF_ERROR(co_await StoreSummary(image));
   layers_.GetLayer(image.GetNumber()).is_updating = false;
   co_return Status();
 }

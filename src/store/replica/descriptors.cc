@@ -29,8 +29,9 @@ constexpr uint32_t kHasCompactRequestTables = 1 << 17;
 constexpr uint32_t kHasRequestTableFile = 1 << 18;
 constexpr uint32_t kHasTableId = 1 << 19;  // From log version 5 on. It follows the unfreed blocks.
 constexpr uint32_t kHasNoVersion1Pages = 1 << 20;
-constexpr uint32_t kHasSeqBounds = 1 << 21;  // They follow the generations.
-constexpr uint32_t kHasLayerList = 1 << 22;  // It follows the damage fields.
+constexpr uint32_t kHasSeqBounds = 1 << 21;     // They follow the generations.
+constexpr uint32_t kHasLayerList = 1 << 22;     // It follows the damage fields.
+constexpr uint32_t kHasLayerOrigins = 1 << 23;  // They follow the layer list.
 
 // Far more than a primary admits.
 constexpr uint64_t kMaxRequestTableWords = 1 << 20;
@@ -197,6 +198,7 @@ std::optional<Descriptor> DecodeMetadata(std::string_view bytes) {
       ((header->flags & kHasSeqBounds) != 0 && !ConsumeSeqBounds(bytes, metadata.image)) ||
       ((header->flags & kHasDamageFields) != 0 && !ConsumeDamageFields(bytes, metadata)) ||
       ((header->flags & kHasLayerList) != 0 && !ConsumeLayerList(bytes, metadata.layers)) ||
+      ((header->flags & kHasLayerOrigins) != 0 && !ConsumeLayerOrigins(bytes, metadata.layers)) ||
       header->request_table_bytes > bytes.size()) {
     return std::nullopt;
   }
@@ -287,6 +289,7 @@ std::string EncodeDescriptor(const ReplicaMetadata& metadata) {
       .copy_offset = metadata.copy_offset,
       .flags = kHasStableEpoch | kHasGenerationRuns | kHasCompactRequestTables |
                (has_layer_list ? kHasLayerList : 0) | (has_hints ? kHasHints : 0) |
+               (metadata.layers.origins.empty() ? 0 : kHasLayerOrigins) |
                (metadata.unfreed.range.empty() ? 0 : kHasUnfreedBlocks) |
                (metadata.is_updating_image ? kIsUpdatingImage : 0) |
                (has_floor_fields ? kHasFloorFields : 0) |
@@ -311,6 +314,7 @@ std::string EncodeDescriptor(const ReplicaMetadata& metadata) {
   if (!metadata.image.seq_bounds.empty()) AppendSeqBounds(metadata.image, bytes);
   if (has_damage_fields) AppendDamageFields(metadata, bytes);
   if (has_layer_list) AppendLayerList(metadata.layers, bytes);
+  if (!metadata.layers.origins.empty()) AppendLayerOrigins(metadata.layers, bytes);
   bytes += table;
   if (metadata.copy_target) bytes += EncodeRequestTable(metadata.copy_target->request_table);
   return bytes;

@@ -79,6 +79,7 @@ Task<Status> LocalReplica::RecoverImages() {
 
 Task<> LocalReplica::CheckImageFile() {
   if (state_.is_damaged) co_return spiller_.ScheduleSpill();
+  merger_.ScheduleMerge();  // The other replicas that shared its layers may have been deleted.
   // Successive calls rotate through the layers.
   constexpr size_t kMaxCheckedImages = 16;
   const std::vector<std::shared_ptr<Image>>& images = image_.GetStack().GetImages();
@@ -137,6 +138,26 @@ void LocalReplica::HandleSavedMetadata(bool has_new_log) {
   records_.AdvancePrefix();
   RefreshState();
   WakeWaiters();
+}
+
+Task<Result<CloneBase>> LocalReplica::LockCloneBase(SnapshotId id) {
+  CLEAT_CO_RETURN_IF_ERROR(co_await snapshots_.WaitForCut(id));
+  Semaphore::Permit lock = co_await layers_.AcquireLock();
+  // Otherwise a crash could make a layer the head again, or name its other summary slot.
+  CLEAT_CO_RETURN_IF_ERROR(co_await metadata_.SaveNext(/*is_requested=*/false));
+  CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
+  const LayerList& layers = metadata_.GetDurable().layers;
+  const Layer* layer = layers.FindSnapshot(id);
+  // A layer's range of IDs can include a deleted one, whose contents it need not have.
+  if (layer == nullptr || state_.is_damaged ||
+      !record_log_.BuildRequestTable().HasLiveSnapshot(id, id)) {
+    co_return Status(StatusCode::kNotFound, "a replica of chunk {} has no snapshot {}",
+                     metadata_.GetChunk(), id);
+  }
+  co_return CloneBase{
+      std::move(lock),
+      MakeCloneLayers(layers, {layer->number, metadata_.GetImageId(), image_.GetFileStem()}),
+      layer->cut.last_seq};
 }
 
 Task<Status> LocalReplica::SetIdentity(ReplicaId replica_id, Epoch sealed_epoch) {

@@ -16,6 +16,13 @@
 
 namespace cleat {
 
+// What a clone takes from a snapshot (Y8).
+struct CloneBase {
+  Semaphore::Permit lock;  // While it is held, no layer changes and no file is removed.
+  LayerList layers;
+  Seq cut_seq = 0;
+};
+
 // Assembles the components of one replica, and takes them through its recovery and its deletion.
 class LocalReplica final : public StoredReplica, public ReplicaOwner {
  public:
@@ -47,6 +54,11 @@ class LocalReplica final : public StoredReplica, public ReplicaOwner {
   Task<Status> RecoverImages();
 
   bool IsCreated() const { return metadata_.IsCreated(); }
+  bool IsBeingCloned() const { return !IsCreated() && metadata_.GetNext().checkpoint.seq != 0; }
+  bool HasLayerOrigins() const { return !metadata_.GetNext().layers.origins.empty(); }
+  ImageStack& GetImageStack() { return image_.GetStack(); }
+  // Fails as SnapshotReader does. The Task must be awaited.
+  Task<Result<CloneBase>> LockCloneBase(SnapshotId id);
   Task<Status> SetIdentity(ReplicaId replica_id, Epoch sealed_epoch);
   Task<Status> Delete() { return Detach(LogDeletion()); }
   // Sets DamageState::is_damaged if Image::CheckFile fails.

@@ -29,9 +29,11 @@ ReplicaImage::ReplicaImage(const ReplicaParts& parts, std::string file_stem)
 }
 
 void ReplicaImage::PushImage(LayerNumber number, ImageSummary summary, bool was_interrupted) {
-  stack_.PushHead(std::make_shared<Image>(context_.images, stack_, metadata_.GetImageId(), number,
-                                          GetImageFileName(file_stem_, number), std::move(summary),
-                                          was_interrupted));
+  const LayerOrigin* origin = metadata_.GetNext().layers.FindOrigin(number);
+  stack_.PushHead(std::make_shared<Image>(
+      context_.images, stack_, origin != nullptr ? origin->image_id : metadata_.GetImageId(),
+      number, GetImageFileName(origin != nullptr ? origin->file_stem : file_stem_, number),
+      std::move(summary), was_interrupted));
 }
 
 void ReplicaImage::SetLayerCut(Layer& layer, SnapshotCut cut) {

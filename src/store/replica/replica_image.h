@@ -25,6 +25,7 @@ class ReplicaImage {
   // Returns the head.
   Image& GetBlocks() const { return stack_.GetHead(); }
   ImageStack& GetStack() { return stack_; }
+  const std::string& GetFileStem() const { return file_stem_; }
   void PushImage(LayerNumber number, ImageSummary summary, bool was_interrupted);
   // `layer` is in the next metadata.
   void SetLayerCut(Layer& layer, SnapshotCut cut);

@@ -292,5 +292,25 @@ TEST_F(CApiTest, SnapshotKeepsItsContentsUntilItIsDeleted) {
   EXPECT_EQ(cleat_delete_snapshot(handle, name.c_str(), "first", kTimeoutUs), CLEAT_NOT_FOUND);
 }
 
+TEST_F(CApiTest, CloneHasTheContentsOfItsSnapshot) {
+  cleat_client* const handle = client.GetHandle();
+  const Volume writer = Open(CLEAT_OPEN_WRITER);
+  ASSERT_EQ(WriteBytes(writer, 5, "before"), CLEAT_OK);
+  ASSERT_EQ(cleat_create_snapshot(handle, name.c_str(), "base", kTimeoutUs), CLEAT_OK);
+  const std::string clone_name = name + "-clone";
+  const auto clone_volume = [&](const char* snapshot_name) {
+    return cleat_clone_volume(handle, name.c_str(), snapshot_name, clone_name.c_str(), kTimeoutUs);
+  };
+  EXPECT_EQ(clone_volume(nullptr), CLEAT_INVALID_ARGUMENT);
+  EXPECT_EQ(clone_volume("absent"), CLEAT_NOT_FOUND);
+  ASSERT_EQ(clone_volume("base"), CLEAT_OK);
+  EXPECT_EQ(clone_volume("base"), CLEAT_ALREADY_EXISTS);
+
+  const Volume clone(client, clone_name, CLEAT_OPEN_WRITER, kTimeoutUs);
+  ASSERT_EQ(WriteBytes(clone, 5, "re"), CLEAT_OK);
+  EXPECT_EQ(ReadBytes(clone, 5, 6), "refore");
+  EXPECT_EQ(ReadBytes(writer, 5, 6), "before");
+}
+
 }  // namespace
 }  // namespace cleat::api

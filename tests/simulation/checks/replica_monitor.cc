@@ -127,6 +127,12 @@ void ReplicaMonitor::CheckNotSealedLater(const ReplicaAddress& address, std::str
 }
 
 void ReplicaMonitor::CheckStableSeq(ChunkId chunk, Epoch started_epoch, Seq seq) {
+  // X13. A clone's first members begin at a checkpoint.
+  if (ChunkHistory& history = chunks_[chunk];
+      history.replicated_seq == 0 && started_epoch >= kCloneEpoch && history.record &&
+      std::ranges::any_of(history.record->replicas, &ReplicaRecord::IsCloned)) {
+    history.replicated_seq = seq;
+  }
   const Seq replicated_seq = chunks_[chunk].replicated_seq;
   if (seq <= replicated_seq || started_epoch < chunks_[chunk].forced_epoch) return;
   verdict_.ReportViolation(

@@ -42,12 +42,20 @@ Task<Result<SnapshotId>> SnapshotWorkload::CreateSnapshot(Duration timeout) {
       co_await cleat::CreateSnapshot(client_.GetControllers(), volume_.name,
                                      fmt::format("{:x}", identity), identity, 0, timeout));
   CLEAT_COVER("snapshot_created");
-  const KnownSnapshot known{request_tick, volume_.history.RecordReadIssued(),
-                            snapshot.size_bytes()};
+  const KnownSnapshot known{request_tick, volume_.history.RecordReadIssued(), snapshot.size_bytes(),
+                            snapshot.name()};
   if (!snapshots_.emplace(snapshot.snapshot_id(), known).second) {
     cluster_.GetVerdict().ReportViolation("snapshot ID {} was reused", snapshot.snapshot_id());
   }
   co_return snapshot.snapshot_id();
+}
+
+std::optional<SnapshotId> SnapshotWorkload::FindCheckedSnapshot() {
+  std::vector<SnapshotId> ids;
+  for (const auto& [id, snapshot] : snapshots_) {
+    if (!snapshot.regions.empty()) ids.push_back(id);
+  }
+  return ids.empty() ? std::nullopt : std::optional(random_.DrawElement(ids));
 }
 
 Task<Status> SnapshotWorkload::DeleteSnapshot(SnapshotId id, Duration timeout) {

@@ -12,6 +12,14 @@ namespace cleat {
 // deleted.
 class SnapshotWorkload {
  public:
+  struct KnownSnapshot {
+    HistoryChecker::Tick request_tick = 0;
+    HistoryChecker::Tick completion_tick = 0;
+    uint64_t size_bytes = 0;
+    std::string name;
+    std::vector<Buffer> regions;  // Empty until the first read. Zeros beyond `size_bytes`.
+  };
+
   SnapshotWorkload(Cluster& cluster, CheckedVolume& volume);
 
   // Runs random operations until the Task is destroyed. `on_creation` precedes each creation.
@@ -22,15 +30,11 @@ class SnapshotWorkload {
   Task<Status> CheckSnapshot(SnapshotId id, Duration timeout = kDefaultRequestTimeout);
   Task<Status> CheckAllSnapshots(Duration timeout = kDefaultRequestTimeout);
   Task<Result<std::unique_ptr<Volume>>> OpenSnapshot(SnapshotId id);
+  const KnownSnapshot& GetSnapshot(SnapshotId id) const { return snapshots_.at(id); }
+  // Returns a random one that has been read, if there is any.
+  std::optional<SnapshotId> FindCheckedSnapshot();
 
  private:
-  struct KnownSnapshot {
-    HistoryChecker::Tick request_tick = 0;
-    HistoryChecker::Tick completion_tick = 0;
-    uint64_t size_bytes = 0;
-    std::vector<Buffer> regions;  // Empty until the first read. Zeros beyond `size_bytes`.
-  };
-
   Task<Status> ReadAndCheck(SnapshotId id);
   Task<Result<std::vector<Buffer>>> ReadRegions(Volume& handle, uint64_t size_bytes);
   // Applies the listed changes to the regions of `base_id`, which may be zero, and compares.

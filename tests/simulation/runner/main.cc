@@ -41,9 +41,9 @@ void DeclareOptions(CLI::App& app, Arguments& arguments) {
       ->check(CLI::IsMember({"info", "debug", "trace"}));
   app.add_option("--mutation", arguments.mutation, "Enable a CLEAT_MUTATION");
   std::vector<std::string> fault_names = {
-      std::string(kSingleFaultsName), std::string(kSlowestSurvivorName),
+      std::string(kSingleFaultsName),   std::string(kSlowestSurvivorName),
       std::string(kForcedRecoveryName), std::string(kUnlimitedDamageName),
-      std::string(kSnapshotsName)};
+      std::string(kSnapshotsName),      std::string(kClonesName)};
   for (const FaultType& type : ListFaultTypes()) fault_names.emplace_back(type.name);
   app.add_option("--faults", arguments.fault_names, "Use only these faults")
       ->delimiter(',')

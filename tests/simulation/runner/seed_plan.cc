@@ -104,7 +104,8 @@ SeedPlan DrawSeedPlan(Random& random, std::vector<std::string> fault_names) {
   SeedPlan plan = {.cluster = DrawClusterOptions(random),
                    .chunk_count = random.DrawChoice<uint64_t>({1, 1, 2, 2, 3, 4})};
   plan.initial_chunk_count = plan.chunk_count;
-  plan.takes_snapshots = std::erase(fault_names, kSnapshotsName) > 0;
+  plan.makes_clones = std::erase(fault_names, kClonesName) > 0;
+  plan.takes_snapshots = std::erase(fault_names, kSnapshotsName) > 0 || plan.makes_clones;
   plan.layout = DrawLayout(random, plan.chunk_count);
   plan.workload = DrawWorkloadOptions(random);
   plan.network.latency.usual.max = random.DrawChoice<Duration>({100us, 100us, 1500us});
@@ -176,6 +177,7 @@ std::string DescribePlan(const SeedPlan& plan) {
       plan.layout.GetCellCount(), plan.fault_phase / 1ms);
   for (const WeightedFault& fault : plan.faults) text += fmt::format(" {}", fault.type->name);
   if (plan.takes_snapshots) text += fmt::format(" {}", kSnapshotsName);
+  if (plan.makes_clones) text += fmt::format(" {}", kClonesName);
   if (plan.forces_recovery) text += fmt::format(" {}", kForcedRecoveryName);
   if (plan.has_unlimited_damage) text += fmt::format(" {}", kUnlimitedDamageName);
   return plan.checks_failover_bound ? fmt::format("{} {}", text, kSingleFaultsName) : text;

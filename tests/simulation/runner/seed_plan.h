@@ -17,6 +17,8 @@ inline constexpr std::string_view kForcedRecoveryName = "forced_recovery";
 inline constexpr std::string_view kUnlimitedDamageName = "unlimited_damage";
 // In a list of faults, selects SeedPlan::takes_snapshots. Alone, it keeps the seed's own faults.
 inline constexpr std::string_view kSnapshotsName = "snapshots";
+// The same, and also selects SeedPlan::makes_clones.
+inline constexpr std::string_view kClonesName = "clones";
 
 struct WeightedFault {
   const FaultType* type = nullptr;
@@ -41,6 +43,7 @@ struct SeedPlan {
   // Any number of drives lose data. Answers must be right, but chunks may stay unavailable.
   bool has_unlimited_damage = false;
   bool takes_snapshots = false;
+  bool makes_clones = false;  // Unless the seed forces a recovery, which covers only one volume.
   std::vector<WeightedFault> faults;
   Duration fault_phase{};
   Duration mean_fault_interval{};

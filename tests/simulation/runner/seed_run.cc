@@ -6,8 +6,8 @@
 
 #include "base/test_hooks.h"
 #include "simulation/checks/drive_audit.h"
+#include "simulation/harness/clone_workload.h"
 #include "simulation/harness/simulation_log.h"
-#include "simulation/harness/snapshot_workload.h"
 #include "simulation/runner/lagging_survivor.h"
 #include "simulation/runner/seed_plan.h"
 
@@ -32,6 +32,8 @@ class SeedRun {
   // The clients' processes refer to the workload and the volume.
   ~SeedRun() {
     growth_ = {};
+    clone_operations_ = {};
+    clones_.reset();
     snapshot_operations_ = {};
     forced_recoveries_ = {};
     faults_.reset();
@@ -55,6 +57,7 @@ class SeedRun {
     CLEAT_RETURN_IF_ERROR(plan_.checks_failover_bound ? RunSingleFaults() : RunFaults());
     faults_->RepairAll();
     workload_->Stop();
+    if (clones_) clones_->Stop();
     snapshot_operations_ = {};
     if (plan_.has_unlimited_damage) return CheckRemainingData();
     const bool has_restored = faults_->restore.IsRunning() || faults_->restore.IsDone();
@@ -86,6 +89,7 @@ class SeedRun {
     CLEAT_RETURN_IF_ERROR(CheckHealth());
     CLEAT_RETURN_IF_ERROR(CheckReplicas());
     if (snapshots_) CLEAT_RETURN_IF_ERROR(CheckSnapshots().WithContext("snapshots"));
+    if (clones_) CLEAT_RETURN_IF_ERROR(CheckClones(has_restored).WithContext("clones"));
     return CheckRepairsHadCause();
   }
 
@@ -95,6 +99,12 @@ class SeedRun {
           cluster_.RunTask(snapshots_->CreateSnapshot(kProgressTimeout)).status());
     }));
     return cluster_.RunTask(snapshots_->CheckAllSnapshots(kProgressTimeout));
+  }
+
+  Status CheckClones(bool has_restored) {
+    CLEAT_RETURN_IF_ERROR(WaitForTask(clone_operations_, "the last operation"));
+    CLEAT_RETURN_IF_ERROR(WaitUntilHealthy());
+    return cluster_.RunTask(clones_->CheckAllClones(has_restored));
   }
 
   void LogClusterStatus() {
@@ -122,6 +132,9 @@ class SeedRun {
       snapshot_operations_ = snapshots_.emplace(cluster_, *volume_).RunOperations([this] {
         if (random_.DrawBool()) workload_->StartBurst();
       });
+    }
+    if (plan_.makes_clones && !plan_.forces_recovery) {
+      clone_operations_ = clones_.emplace(cluster_, *volume_, *snapshots_).RunOperations();
     }
     if (plan_.has_unlimited_damage) faults_->damage_limit = DamageLimit::kAllNodes;
     // Some seeds have faults while the first primaries start.
@@ -527,6 +540,8 @@ class SeedRun {
   RecordedClient* final_writer_ = nullptr;
   std::optional<SnapshotWorkload> snapshots_;
   Task<> snapshot_operations_;
+  std::optional<CloneWorkload> clones_;
+  Task<> clone_operations_;
   Task<> growth_;
   Task<> forced_recoveries_;
 };

@@ -1,0 +1,172 @@
+#include "controller/snapshots/clone_creator.h"
+
+#include "base/tuning.h"
+#include "controller/placement/chunk_rules.h"
+#include "controller/placement/chunk_transitions.h"
+#include "controller/restore/restored_replicas.h"
+#include "controller/snapshots/snapshot_records.h"
+#include "rpc/snapshot_methods.h"
+
+namespace cleat {
+namespace {
+
+constexpr Duration kMinClonePollInterval = 2ms;
+constexpr Duration kMaxClonePollInterval = 200ms;
+// A third member that runs gets this long, because it would otherwise copy all blocks.
+constexpr Duration kThirdCloneTimeout = 5s;
+constexpr int kMaxClonesPerCall = 256;
+// A takeover must not wait long behind them.
+constexpr size_t kMaxWaitingClonedChunks = 1024;
+
+bool HasKnownMembers(const ChunkState& chunk) {
+  return chunk.IsStored() && !chunk.record.is_unverified;
+}
+
+}  // namespace
+
+CloneCreator::CloneCreator(LeaderContext& context, VolumeState& volume)
+    : context_(context),
+      volume_(volume),
+      source_(volume.record.clone_source()),
+      progress_time_(context.Now()) {}
+
+Task<Status> CloneCreator::CreateChunks() {
+  // No chunk is stored before all have replicas, so a metadata restore takes none for unwritten.
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto members_by_index, co_await CloneAllReplicas());
+  for (const auto& [index, members] : members_by_index) {
+    while (!context_.CanChangeMetadata() ||
+           context_.transactions.GetWaitingCount() >= kMaxWaitingClonedChunks) {
+      co_await Sleep(context_.runtime.clock, kMinClonePollInterval);
+    }
+    CreateClonedChunk(context_, volume_.chunks[index], members);
+  }
+  while (volume_.stored_chunk_count < volume_.chunks.size() || volume_.has_pending_write ||
+         !context_.CanChangeMetadata()) {
+    co_await Sleep(context_.runtime.clock, kMinClonePollInterval);
+  }
+  proto::VolumeRecord record = volume_.record;
+  record.clear_clone_source();
+  co_await context_.writer.WriteVolume(std::move(record));
+  co_return Status();
+}
+
+auto CloneCreator::CloneAllReplicas() -> Task<Result<std::map<uint64_t, Members>>> {
+  const uint64_t missing_count = volume_.chunks.size() - volume_.stored_chunk_count;
+  std::map<uint64_t, Members> members_by_index;
+  while (members_by_index.size() < missing_count) {
+    co_await Sleep(context_.runtime.clock,
+                   std::clamp<Duration>((context_.Now() - progress_time_) / 4,
+                                        kMinClonePollInterval, kMaxClonePollInterval));
+    // Also after the last response: a forced recovery deletes the snapshots that it changes (X9).
+    const VolumeState* source = context_.state.FindVolume({source_.volume_id()});
+    if (source == nullptr || IsSnapshotDeleted(source->record, source_.snapshot_id())) {
+      co_return Status(StatusCode::kCancelled, "its snapshot was deleted");
+    }
+    members_by_index.clear();
+    std::optional<uint64_t> awaited_index;
+    for (uint64_t index = 0; index < volume_.chunks.size(); ++index) {
+      if (volume_.chunks[index].IsStored()) continue;
+      if (const std::optional<Members> members = SelectMembers(source->chunks.at(index))) {
+        members_by_index.emplace(index, *members);
+      } else if (!awaited_index) {
+        awaited_index = index;
+      }
+    }
+    if (!awaited_index) break;
+    if (context_.Now() >= progress_time_ + kSnapshotTimeout) {
+      co_return Status(StatusCode::kCancelled,
+                       "two replicas of chunk {} of volume {} must have the snapshot, and have not "
+                       "confirmed it; {}",
+                       *awaited_index, source->record.name(),
+                       last_failure_.empty() ? "see `cleat status`" : last_failure_);
+    }
+    SendRequests(*source);
+  }
+  calls_.clear();
+  co_return members_by_index;
+}
+
+auto CloneCreator::FindClonedReplica(const ChunkState& source, uint8_t index) const
+    -> const ClonedReplica* {
+  const NodeState& node = *source.nodes[index];
+  const auto found = replicas_.find({source.record.chunk.index, node.id});
+  return found != replicas_.end() && found->second.disk == node.GetDisk() ? &found->second
+                                                                          : nullptr;
+}
+
+auto CloneCreator::SelectMembers(const ChunkState& source) const -> std::optional<Members> {
+  if (!HasKnownMembers(source)) return std::nullopt;
+  std::array<Seq, kReplicaCount> seqs{};
+  for (uint8_t index = 0; index < kReplicaCount; ++index) {
+    if (const ClonedReplica* replica = FindClonedReplica(source, index)) {
+      seqs[index] = replica->checkpoint_seq;
+    } else if (IsReplicaOnline(source, index) &&
+               context_.Now() < progress_time_ + kThirdCloneTimeout) {
+      return std::nullopt;
+    }
+  }
+  Members members;
+  size_t running_count = 0;
+  for (uint8_t index = 0; index < kReplicaCount; ++index) {
+    const NodeState& node = *source.nodes[index];
+    if (seqs[index] != 0 && std::ranges::count(seqs, seqs[index]) > 1) {
+      members[index] = {FindClonedReplica(source, index)->id, node.id, node.GetDisk(),
+                        ReplicaRecord::kClonedVersion};
+      running_count += node.HasRunningShards() ? 1 : 0;
+    } else {
+      // An empty member, which has missed kCloneEpoch. Without a disk, it counts as lost.
+      const bool is_usable = IsFirstReportStored(context_.state, node);
+      members[index] = {{context_.GenerateId()}, node.id, is_usable ? node.GetDisk() : DiskId()};
+    }
+  }
+  return running_count >= kQuorumSize ? std::optional(members) : std::nullopt;
+}
+
+void CloneCreator::SendRequests(const VolumeState& source) {
+  std::map<NodeId, proto::CloneReplicasRequest> requests;
+  for (const ChunkState& clone : volume_.chunks) {
+    const ChunkState& chunk = source.chunks.at(clone.record.chunk.index);
+    if (clone.IsStored() || !HasKnownMembers(chunk)) continue;
+    for (uint8_t index = 0; index < kReplicaCount; ++index) {
+      const NodeState& node = *chunk.nodes[index];
+      if (!IsReplicaOnline(chunk, index) || !node.session.channel || calls_[node.id].IsRunning() ||
+          FindClonedReplica(chunk, index) != nullptr) {
+        continue;
+      }
+      proto::CloneReplicasRequest::Source& entry = *requests[node.id].add_sources();
+      entry.set_chunk_index(chunk.record.chunk.index);
+      entry.set_replica_id(chunk.record.replicas[index].id.value);
+    }
+  }
+  for (auto& [node, request] : requests) {
+    // A random part, so that replicas which keep failing hold up no others.
+    auto& sources = *request.mutable_sources();
+    if (const int excess_count = sources.size() - kMaxClonesPerCall; excess_count > 0) {
+      const auto first_index = static_cast<int>(context_.runtime.random() % sources.size());
+      std::rotate(sources.pointer_begin(), sources.pointer_begin() + first_index,
+                  sources.pointer_end());
+      sources.DeleteSubrange(kMaxClonesPerCall, excess_count);
+    }
+    *request.mutable_snapshot() = source_;
+    request.set_clone_volume_id(volume_.GetId().value);
+    calls_[node] = CallNode(*context_.state.FindNode(node), std::move(request));
+  }
+}
+
+Task<> CloneCreator::CallNode(const NodeState& node, proto::CloneReplicasRequest request) {
+  const DiskId disk = node.GetDisk();
+  const auto response =
+      co_await context_.rpc.Call(node.session.channel, kCloneReplicas, {std::move(request)},
+                                 kCloneReplicasWait + kUnusableServerTimeout);
+  if (!response.ok()) co_return;
+  if (!response->body.failure().empty()) {
+    last_failure_ = fmt::format("node {}: {}", node.record.name(), response->body.failure());
+  }
+  for (const auto& replica : response->body.replicas()) {
+    replicas_[{replica.chunk_index(), node.id}] = {
+        {replica.replica_id()}, disk, replica.checkpoint_seq()};
+    progress_time_ = context_.Now();
+  }
+}
+
+}  // namespace cleat
