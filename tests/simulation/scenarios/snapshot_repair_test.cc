@@ -1,11 +1,20 @@
 // Damage to a block that only a snapshot still has (Y5).
 
+#include "base/crc32c.h"
+#include "rpc/client_messages.h"
 #include "simulation/harness/snapshot_workload.h"
 #include "simulation/scenarios/scenario_test.h"
+#include "store/image/block_table.h"
 #include "support/forged_blocks.h"
 
 namespace cleat {
 namespace {
+
+std::vector<std::string> ListImageNames(const Node& node) {
+  std::vector<std::string> names = node.machine.GetDrive().ListFileNames();
+  std::erase_if(names, [](const std::string& name) { return !name.ends_with(".image"); });
+  return names;
+}
 
 class SnapshotRepairTest : public ScenarioTest {
  protected:
@@ -15,7 +24,9 @@ class SnapshotRepairTest : public ScenarioTest {
     RecordedClient& writer = OpenClient(AccessMode::kWriter);
     for (int count = 0; count < 2; ++count) {
       ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 2}))));
-      ASSERT_TRUE(IsOk(cluster->RunTask(snapshots_->CreateSnapshot()).status()));
+      const Result<SnapshotId> id = cluster->RunTask(snapshots_->CreateSnapshot());
+      ASSERT_TRUE(IsOk(id.status()));
+      snapshot_ids_.push_back(*id);
     }
     frozen_block_ = cluster->RunTask(writer.ReadAll())->back().substr(0, kBlockBytes);
     ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 2}))));
@@ -30,6 +41,7 @@ class SnapshotRepairTest : public ScenarioTest {
   void CheckSnapshots() { EXPECT_TRUE(IsOk(cluster->RunTask(snapshots_->CheckAllSnapshots()))); }
 
   std::optional<SnapshotWorkload> snapshots_;
+  std::vector<SnapshotId> snapshot_ids_;
   std::string frozen_block_;
 };
 
@@ -82,6 +94,41 @@ TEST_F(SnapshotRepairTest, BlockWithoutGoodCopyAffectsOnlyItsSnapshot) {
   RecordedClient& writer = OpenClient(AccessMode::kWriter);
   EXPECT_TRUE(IsOk(cluster->RunTask(writer.ReadAll()).status()));
   EXPECT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 2}))));
+}
+
+TEST_F(SnapshotRepairTest, DISABLED_SnapshotWithAnUnreadableSectorIsFreed) {
+  StartWithSnapshots(/*scrub_interval=*/10s);
+  Node& backup = *FindBackups()[0];
+  const std::string layer_name = ListImageNames(backup).front();
+  ASSERT_TRUE(layer_name.ends_with(".1.image"));
+  backup.machine.GetDrive().MakeBlockUnreadable(layer_name,
+                                                GetFileOffset(0, BlockState::kPrimarySlot));
+  for (const SnapshotId id : {snapshot_ids_[1], snapshot_ids_[0]}) {
+    ASSERT_TRUE(IsOk(cluster->RunTask(snapshots_->DeleteSnapshot(id))));
+  }
+  simulation.RunFor(60s);
+  EXPECT_EQ(ListImageNames(backup).size(), 1) << "the deleted layers were not freed";
+}
+
+TEST_F(SnapshotRepairTest, DISABLED_WriterCannotInventSnapshots) {
+  StartWithSnapshots(/*scrub_interval=*/1000h);
+  const ChunkId chunk{volume->id, 0};
+  const Buffer payload = Buffer::CopyFrom("x");
+  for (uint64_t count = 1; count <= 2 * kMaxSnapshotsPerVolume; ++count) {
+    const WriteRequest request{.chunk = chunk,
+                               .range = {kGiB, payload.size()},
+                               .writer_epoch = 1,
+                               .request_id = 1000 + count,
+                               .completed_below = 1000 + count,
+                               .payload_crc = ComputeCrc32c(payload.view()),
+                               .has_snapshot_id = 1};
+    const SnapshotId id = snapshot_ids_.back() + 2 * count;
+    std::ignore = cluster->RunTask(GetAdministrator().CallPrimary(
+        chunk, kWrite, {request, payload, Buffer::CopyFrom(ViewBytes(id))}));
+  }
+  simulation.RunFor(60s);
+  EXPECT_LE(ListImageNames(FindPrimary()).size(), kMaxSnapshotsPerVolume + 1)
+      << "the chunk keeps too many layers";
 }
 
 }  // namespace
