@@ -7,6 +7,7 @@
 #include "controller/snapshots/clone_creator.h"
 #include "controller/snapshots/snapshot_records.h"
 #include "controller/volumes/volume_service.h"
+#include "rpc/snapshot_methods.h"
 #include "rpc/volume_limits.h"
 
 namespace cleat {
@@ -80,6 +81,12 @@ Task<Result<VolumeId>> CloneService::StoreClone(const proto::CloneVolumeRequest&
                             FindPermittedVolume(state, request.volume_name(), peer));
   CLEAT_CO_ASSIGN_OR_RETURN(const proto::Snapshot snapshot,
                             FindCompleteSnapshot(source->record, request.snapshot_name()));
+  // X12. A forced recovery keeps a guard, even if it has lost writes.
+  if (snapshot.name().starts_with(kImportSnapshotName)) {
+    co_return Status(StatusCode::kInvalidArgument,
+                     "snapshot {}@{} belongs to an import, and cannot be cloned",
+                     request.volume_name(), snapshot.name());
+  }
   const uint64_t chunk_count = GetChunkCount(snapshot.size_bytes());
   if (chunk_count > source->chunks.size()) {
     co_return Status(StatusCode::kUnavailable, "restored volume {} lacks chunks of its snapshot",
