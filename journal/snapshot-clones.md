@@ -38,6 +38,11 @@ A repair normally raises a layer's generation and stores a new summary, which ev
 Retiring the replica instead would turn two damaged blocks on two disks into a lost quorum. So a shared layer is repaired in its present generation, which every
 sharer accepts. The contents are the same as before, so a lost or torn write of that repair is only the same damage again.
 
+## Measurements
+
+On a `cleat dev` cluster and a 32-core machine with a load average of about 70, three clones of an empty 40 TiB volume took at most 0.74, 0.45 and 0.48 s. Those are the
+times in the leader's log from the start of the clone to its deletion by the next command.
+
 ## Checks
 
 `clone_property_test.cc` compares one store with a model, under crashes and repairs of shared layers. `clone_test.cc` has the

@@ -1,7 +1,7 @@
 # The cut of a snapshot
 
 A snapshot must be a state that a crash could have left, across up to 4,096 independent logs. It must not pause the
-writer, and the writer may be dead or cut off. The rules are X1 to X10 in `src/replication/README.md`.
+writer, and the writer may be dead or cut off. The rules are X1 to X12 in `src/replication/README.md`.
 
 ## Options
 

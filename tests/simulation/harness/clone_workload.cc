@@ -46,6 +46,7 @@ std::string CloneWorkload::DrawName() { return fmt::format("temporary-{:x}", ran
 auto CloneWorkload::CloneSnapshot(SnapshotId id) -> Task<Result<Clone*>> {
   const SnapshotWorkload::KnownSnapshot& snapshot = snapshots_.GetSnapshot(id);
   std::vector<std::string> regions;
+  regions.reserve(snapshot.regions.size());
   for (const Buffer& region : snapshot.regions) regions.emplace_back(region.view());
   return CreateClone(volume_.name, snapshot.name, DrawName(), std::move(regions));
 }
