@@ -64,6 +64,7 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [fleet-pings](fleet-pings.md) | How pings stay cheap on 600 machines |
 | [fleet-cpu](fleet-cpu.md) | What limits a three-core machine, and the rehearsals on 30 |
 | [fleet-stall](fleet-stall.md) | Why a slow backup stalled the chunks that needed it (K490) |
+| [fleet-120](fleet-120.md) | Which rate 120 machines hold, and why 600 were not run |
 | [rollback-and-restore](rollback-and-restore.md) | How old disks and old metadata are detected |
 | [returning-disks](returning-disks.md) | When a disk that was absent counts again |
 | [restore-missing-replicas](restore-missing-replicas.md) | What a restore does with chunks that lack replicas |

@@ -7,7 +7,6 @@ They had the default class of a `Record`, which is foreground. Each chunk could 
 
 1. Thirty machines: where do the writes wait, and which change ends that? One machine did not reproduce it:
    four throttled chunkservers either stalled for 0.5 s, or were overloaded without any fault. The barrier delay needs 24 peers as well.
-2. 120 machines: does 2,000 writes/s hold, with CPU to spare for 600? If not, which rate does? A client waits for the slowest of its machines, so thirty cannot tell.
 
 ## The cause
 
@@ -36,6 +35,9 @@ The last two columns are the slowest write of a loaded client, which includes it
 - The three losing designs are in 8b03f61e, and 45721cca removes them.
 - The two rows with higher targets are flawed: I created the volumes before every server had joined, which overloaded the rest. Higher targets also lengthened every queue, so more followers lagged.
 - `SlowBackupTest` has the case in the simulator. A needed write took 1,406 ms before. The class alone brings that under 100 ms, and the wait alone changes nothing.
+
+**What it costs.** `bench/catch_up.py --kill none` rejoined after 5 s of absence in 0.8 to 0.9 s at a disk latency of 50 µs, before and after. At 2 ms it took 1.1 and 1.4 s before, and 1.0 and 2.0 s after.
+At 10 ms it took 1.4 s before and 4.1 s after, once each: the window does not grow with the disk's latency. Of 180 seeds of the load sweep, 17 fail. Fifteen of those failed before; seeds 17 and 147 now reach 62 to 63% of the capacity after a narrow link, against a bound of 70%.
 
 **What remains.** A machine with half of the needed disk bandwidth still cannot carry the busiest chunks that depend on it. Each chunk gets an equal share, so one with 230 writes/s builds a backlog in its client.
 `cleat bench` has at most 8,192 requests in progress, and once that backlog has taken them, all its other writes wait too.
