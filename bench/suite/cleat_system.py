@@ -65,6 +65,12 @@ class CleatSystem:
                 self._directory / "workload.toml"))
         self._cluster.wait_until_healthy()
 
+    def get_volume_names(self) -> list[str]:
+        return self._volume_names
+
+    def run_client(self, *arguments: str) -> None:
+        run_command(*self._cluster.client_command, *arguments)
+
     def release_volumes(self) -> None:
         client, self._client = self._client, None
         with self._client_stack:
