@@ -91,6 +91,7 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [shard-path](shard-path.md) | What limits one shard, and why several are no better |
 | [shard-byte-work](shard-byte-work.md) | Why an overloaded shard leaves encoding and checksums to another thread |
 | [urgent-messages](urgent-messages.md) | Commits that pass other messages on a saturated shard, and what the network legs cost |
+| [large-commits](large-commits.md) | Why the p99 stays above 1 ms at four times the load, and the other missed targets of the shard |
 | [name-lookups](name-lookups.md) | Why no name lookup blocks |
 | [tls-cost](tls-cost.md) | What TLS costs, and how that was lowered |
 | [revocation](revocation.md) | How revocations are kept and enforced |

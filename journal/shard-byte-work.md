@@ -39,7 +39,7 @@ Both variants deliver the messages of commits first, and combine the response's 
 | On the shard | 0.55, 0.52, 0.46 | 12.3, 2.04, 1.39 | 95, 8.3, 2.4 | 528, 204, 45 | 319, 147, 16 | 14.7, 14.8, 14.3 |
 | **Moved** | 0.50, 0.46, 0.43 | 2.03, 1.41, 1.28 | 4.8, 2.5, 4.2 | 44, 21, 24 | 15.5, 14.5, 1.5 | 14.6, 15.0, 15.1 |
 
-The p99 was lower in each round, but the ranges overlap. The peak rate, the CPU for each write and a real disk were not measured.
+The p99 was lower in each round, but the ranges overlap. [Longer runs](large-commits.md#urgent-frames-first) show a gain for the shard and for reads, but none for commits. The peak rate, the CPU for each write and a real disk were not measured.
 A series on the shared VM, at load averages of 77 to 110, was discarded: neither variant held the rate.
 
 ## Resident memory

@@ -8,7 +8,7 @@ falls behind. **Nothing here improved 6,000 writes/s, where the p99 stays at 0.8
 
 The load is `bench/compare.py build --rates N`, on the reference profile. An uncommitted patch put timestamps into each frame, and selected the variants at run time.
 In a *rotating* run, all processes changed to the next variant every 500 ms, and the first 100 ms of each turn were not counted. A backlog outlasts a turn, so
-rotating runs are no evidence once the shard has fallen behind. Two of the three at 24,000/s are of that kind. All runs are too short to publish.
+rotating runs are no evidence once the shard has fallen behind. Two of the three at 24,000/s are of that kind. All runs are too short to publish, and [longer ones](large-commits.md#urgent-frames-first) followed.
 The machine was an idle AMD VM of 32 cores, unless it says Intel.
 
 ## Problem
