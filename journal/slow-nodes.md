@@ -90,6 +90,33 @@ the only loaded node of a busy host would stand out from the idle ones.
 In [one run](disturbances.md), this rule marked the node that shares its core, and the p99 was usual 7.25 s after the fault. That misses 5 s, so K410 stays open. The node's last reported wait was 6% of the time, barely above the limit of 5%.
 A lower limit was not tried. No alternating runs showed a gain, and one more rule can cause needless handovers. The commits are "Find a node that shares its core by its wait in the run queue" and "Remove the run-queue rule".
 
+## Late timers, and the busiest node (K410)
+
+A trace of each period on an idle machine explained the misses above.
+
+- **The shared core.** 5 to 9% of that node's timers were 1 ms late in every second, against under 0.05% on the others. But timers only named the cause of another finding, and only 0 to 5% of its
+  probes and log writes were slow. So one period in six had no finding, each finding weighed 0.7, and the p99 was usual after 6.5 s. Late timers are now a finding of their own, with the weight 1.
+  That needs no `/proc`. It requires 32 times the usual share, so it does nothing on a busy host.
+- **The disk of 2 ms.** The benchmark disturbs the primary of the busiest commit log, which had 1.4 to 2.0 times the mean load. From twice the median, own load raises the threshold to 4 ms, which is the likely cause of that miss.
+  A load that a node has just served without a finding now explains no delay of half of its samples. A smaller share is still excused, because a flood's primary has those in some seconds and not in others.
+- **The benchmark's prefill** is a bulk load, after which short delays do not count for 8 s. The fault came about 3 s later, so the earlier 7.25 s may include that wait. The warm-up before such faults is now 6 s.
+
+K410 stays open for a node with under 3% of late timers, or with twice the median load. A node that is slow only for clients is K560. Both have an expected failure in the simulator.
+
+## All nodes short of CPU (K491)
+
+On [thirty overloaded machines](fleet-cpu.md#rehearsals), nodes were marked in turn, which caused 2,373 handovers. Each is the worst for some seconds, and no other has CPU time to spare for its primaries.
+Two simulator tests reproduce it: every process waits for a core, and each node in turn waits 30 times as long, or gets a delayed link. Before the fix, four of six nodes were slow at the end of the second.
+
+| Option | Verdict |
+| --- | --- |
+| Judge no node during a shortage | Not built. A failing disk would keep its primaries whenever the cluster is busy |
+| Keep a marked node slow until the shortage ends | Not built. Among three nodes, the other two would have half as many primaries again for that long |
+| Ignore findings with the cause `cpu`, and those that cover under half of the samples. Limit the others to a tenth of the nodes in 10 min | Built first. A lossy link delays fewer samples, so it could go unnoticed |
+| **The same, but a finding over 128 ms counts at any share** | Chosen |
+
+The limit is needed because the kernel's network stack waits for a core too, which no timer of the shard shows. The cost is that a node which is much shorter of CPU than the others keeps its primaries during a shortage.
+
 ## The balancer undid a release (K481)
 
 A primary with a slow disk released its chunk. Its node then had no primary and another had two, so the balancer moved the chunk back. A replica releases for slowness only once in 5 minutes, so a read then took 27.6 s.

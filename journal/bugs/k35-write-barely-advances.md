@@ -15,7 +15,7 @@ That was [K227](k227-lossy-former-primary.md). With its fix removed, 3 of 32 run
 **No bound was shown to break.** At a loss of 25 to 30%, the client's transfer and the primary's can each be slow without reaching their timeouts, and nothing bounds the sum. The longest wait in
 those runs was 13.7 s, and one of 13.0 s had no handover. No shorter timeout was tried: it would cause handovers on links that are merely slow.
 In the simulator, 400 pairs of constant rates for the two transfers, from 2 to 40 ms for each KiB, gave at most 7.1 s. So the tests at 25 and 30%, which were allowed to fail,
-must now pass, and K35 is no longer a known issue.
+then had to pass, and K35 was closed.
 
 **Cost.** A writer whose connection has under 64 KiB/s causes two handovers of a chunk in 5 minutes, and repeats some transfers.
 
@@ -23,3 +23,16 @@ must now pass, and K35 is no longer a known issue.
 
 **Later.** One run at 30% waited for 18.5 s on a busy machine. The [detection of slow nodes](../slow-nodes.md) was added after that, and counts probes that time out. All four
 variants then passed in three runs each, which does not prove a bound.
+
+**Reopened.** More runs, on a busy machine, showed that the limit of 15 s does not hold. These are the longest waits of each run, in seconds.
+
+| Loss | Build | Runs over 15 s | Waits |
+| --- | --- | --- | --- |
+| 25% | 3377a1e7 | 3 of 9 | 8.7 to 17.4 |
+| 25% | f416d67c | 2 of 9 | 6.6 to 17.7 |
+| 30% | f416d67c | 0 of 12 | 4.3 to 15.0 |
+| 40% | f416d67c | 0 of 6 | 4.3 |
+
+No node was judged slow in the 18 runs at 25%. The likely reason is that a probe is a small packet, on another connection than the writes. Wrong guess: that the
+[rule for a cluster that is short of CPU](../slow-nodes.md#all-nodes-short-of-cpu-k491) had caused the first failures, which were seen on two shared cores.
+The variants at 25 and 30% are now intermittent expected failures, with the same limit and workload. A probe of several segments would let the detector see such a link, and was not built.

@@ -9,7 +9,7 @@ import threading
 
 import pytest
 
-from testbed.open_bugs import SUITE_DIRECTORY, read_open_bugs, read_table
+from testbed.open_bugs import SUITE_DIRECTORY, read_intermittent_tests, read_open_bugs, read_table
 from testbed.outcome import BugReproduced
 from testbed.sandbox import Result, run_in_sandbox
 
@@ -47,13 +47,15 @@ def is_skipped(item):
 
 def pytest_collection_modifyitems(config, items):
     open_bugs = {} if config.getoption("control") else read_open_bugs()
+    intermittent_tests = read_intermittent_tests()
     for item in list_own_items(items):
         if os.geteuid() != 0:
             item.add_marker(pytest.mark.skip(reason="needs root"))
         if config.getoption("control") and item.get_closest_marker("no_control"):
             item.add_marker(pytest.mark.skip(reason="has no control form"))
         if bug_id := open_bugs.get(item.name) or open_bugs.get(item.originalname):
-            item.add_marker(pytest.mark.xfail(reason=bug_id, raises=BugReproduced, strict=True))
+            item.add_marker(pytest.mark.xfail(reason=bug_id, raises=BugReproduced,
+                                              strict=item.name not in intermittent_tests))
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -13,4 +13,9 @@ def read_table(file_name: str) -> list[list[str]]:
 
 def read_open_bugs() -> dict[str, str]:
     """Return the bug ID of each marked test, by the name of the test or of one of its variants."""
-    return {name: bug_id for bug_id, name in read_table("open_bugs.txt")}
+    return {name: bug_id for bug_id, name, *_ in read_table("open_bugs.txt")}
+
+
+def read_intermittent_tests() -> set[str]:
+    """Return the names of the marked tests that may also pass."""
+    return {name for _, name, *flags in read_table("open_bugs.txt") if flags == ["intermittent"]}
