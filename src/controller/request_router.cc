@@ -243,12 +243,12 @@ void ServeVolumeMethods(Router& router) {
     return context.reader_states.ListStates(context, arguments...);
   });
   router.ServeTask(kForceRecovery, [](Leader& leader, const auto& request, const auto&) {
-    return ForceRecovery(leader.GetContext(), leader.GetRestoreVerifier(), request,
-                         RecoveryScope::kAllChunks);
+    return ForceRecovery(leader.GetContext(), leader.GetRestoreVerifier(),
+                         leader.GetSummaryPublisher(), request, RecoveryScope::kAllChunks);
   });
   router.ServeTask(kForceMerge, [](Leader& leader, const auto& request, const auto&) {
-    return ForceRecovery(leader.GetContext(), leader.GetRestoreVerifier(), request,
-                         RecoveryScope::kMergesOnly);
+    return ForceRecovery(leader.GetContext(), leader.GetRestoreVerifier(),
+                         leader.GetSummaryPublisher(), request, RecoveryScope::kMergesOnly);
   });
   router.ServeChange(kCreateVolume, CreateVolume);
   router.ServeTask(kResizeVolume, [](Leader& leader, const auto& request, const auto&) {

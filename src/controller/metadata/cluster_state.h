@@ -38,6 +38,7 @@ class ClusterState {
   absl::btree_set<std::string> unlisted_node_names;  // Each until it has a record.
   absl::btree_map<VolumeId, uint64_t> reported_sizes;
   absl::btree_map<VolumeId, uint64_t> reported_stored_sizes;  // Without sizes only announced.
+  absl::btree_map<VolumeId, IdSet> reported_lost_snapshot_ids;
   IdSet reported_deletions;
   bool has_refused_foreign_node = false;
   absl::btree_map<NodeId, proto::NodeBoot> reported_boots;  // The latest from before the restore.

@@ -61,6 +61,8 @@ class IdSet {
     return ranges;
   }
 
+  bool operator==(const IdSet&) const = default;
+
  private:
   absl::btree_map<uint64_t, uint64_t> begins_by_end_;
 };

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/tuning.h"
 #include "controller/placement/chunk_rules.h"
 #include "controller/placement/chunk_transitions.h"
 #include "controller/restore/replica_survey.h"
@@ -14,6 +15,8 @@
 
 namespace cleat {
 namespace {
+
+constexpr Duration kSummarySaveTimeout = 5s;
 
 // A stopped node may be about to start on the disk that has the replica.
 bool IsMemberLostForGood(const ChunkState& chunk, uint8_t index) {
@@ -200,21 +203,73 @@ std::optional<proto::VolumeRecord> PlanSnapshotLoss(const ClusterState& state,
                                                     const VolumeState& volume, SnapshotId intact_id,
                                                     proto::ForcedRecoveryPlan& plan) {
   proto::VolumeRecord record = volume.record;
-  if (record.snapshot_id() == 0 && record.volume_id() >= state.cluster.record.restore_version())
-    return std::nullopt;
-  if (!RemoveSnapshotsAfter(record, intact_id)) return std::nullopt;
+  const uint64_t restore_version = state.cluster.record.restore_version();
+  const bool is_restored = record.volume_id() < restore_version;
+  if (record.snapshot_id() == 0 && !is_restored) return std::nullopt;
+  // The IDs that restored metadata lacks are below its restore version, and later ones are not.
+  IdSet lost_ids;
+  lost_ids.AddRange(intact_id + 1,
+                    std::max(record.snapshot_id() + 1, is_restored ? restore_version : 0));
+  const bool has_new_lost_ids = AddLostSnapshots(record, lost_ids);
+  if (!RemoveSnapshotsAfter(record, intact_id) && !has_new_lost_ids) return std::nullopt;
   for (const proto::Snapshot& snapshot : volume.record.snapshots()) {
     if (FindSnapshot(record, snapshot.name()) == nullptr) plan.add_lost_snapshots(snapshot.name());
   }
   return record;
 }
 
-// With no `chunk_indexes`, only lists the chunks. If it sets `required_record`, it has changed
-// nothing: the caller must store that record first.
-Result<proto::ForcedRecoveryPlan> RecoverChunks(
-    LeaderContext& context, RestoreVerifier& verifier, VolumeState& volume,
-    const proto::ForceRecoveryRequest& request, RecoveryScope scope, const ReplicaSurvey& survey,
-    std::optional<proto::VolumeRecord>& required_record) {
+// What must be durable before the chunks are changed.
+struct Prerequisites {
+  std::optional<proto::VolumeRecord> record;
+  absl::btree_set<NodeId> saved_sources;    // They have saved the record's lost snapshots.
+  absl::btree_set<NodeId> unsaved_sources;  // The running sources that are not among those.
+};
+
+// X9. A restore that finds the fork on a source then finds the lost snapshots too.
+absl::btree_set<NodeId> ListUnsavedSources(const absl::btree_map<uint64_t, Recovery>& recoveries,
+                                           const absl::btree_set<NodeId>& saved_sources) {
+  absl::btree_set<NodeId> ids;
+  const auto add_source = [&](const NodeState* node) {
+    if (node != nullptr && node->HasRunningShards() && !saved_sources.contains(node->id)) {
+      ids.insert(node->id);
+    }
+  };
+  for (const auto& [index, recovery] : recoveries) {
+    add_source(recovery.source.node);
+    for (size_t step = 1; recovery.abandoned_index && step < kReplicaCount; ++step) {
+      add_source(recovery.chunk->nodes[(*recovery.abandoned_index + step) % kReplicaCount]);
+    }
+  }
+  return ids;
+}
+
+Task<Status> SaveSummaryOnNodes(LeaderContext& context, SummaryPublisher& summaries,
+                                absl::btree_set<NodeId> ids) {
+  context.state.NoteSummaryChange(SummaryChange::kUrgent);
+  const uint64_t sequence = summaries.Publish(context.Now());
+  for (const NodeId id : ids) context.state.RequestHeartbeat(*context.state.FindNode(id));
+  const Instant deadline = context.Now() + kSummarySaveTimeout;
+  for (const NodeId id : ids) {
+    while (!summaries.HasSaved(*context.state.FindNode(id), sequence)) {
+      if (context.Now() >= deadline) {
+        co_return Status(StatusCode::kUnavailable,
+                         "node {} must save which snapshots are lost, and has not; see `cleat "
+                         "status`",
+                         context.state.FindNode(id)->record.name());
+      }
+      co_await Sleep(context.runtime.clock, kConditionPollInterval);
+    }
+  }
+  co_return Status();
+}
+
+// With no `chunk_indexes`, only lists the chunks. If it sets `record` or `unsaved_sources` of
+// `required`, it has changed nothing: the caller must store those first.
+Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreVerifier& verifier,
+                                                VolumeState& volume,
+                                                const proto::ForceRecoveryRequest& request,
+                                                RecoveryScope scope, const ReplicaSurvey& survey,
+                                                Prerequisites& required) {
   const absl::btree_set<uint64_t> accepted(request.chunk_indexes().begin(),
                                            request.chunk_indexes().end());
   const absl::btree_set<std::string> discarded_nodes(request.discarded_nodes().begin(),
@@ -271,8 +326,12 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(
     return Status(StatusCode::kUnavailable, "a chunk of volume {} is being changed",
                   request.name());
   }
-  required_record = std::move(record);
-  if (required_record) return plan;
+  required.record = std::move(record);
+  if (required.record) return plan;
+  if (!volume.record.lost_snapshot_ids().empty()) {
+    required.unsaved_sources = ListUnsavedSources(recoveries, required.saved_sources);
+    if (!required.unsaved_sources.empty()) return plan;
+  }
   // Nothing fails from here on, so a refusal has changed no chunk.
   FenceOtherChunks(context, volume, recoveries);
   for (const auto& [index, recovery] : recoveries) RecoverChunk(context, recovery);
@@ -283,6 +342,7 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(
 
 Task<Result<proto::ForcedRecoveryPlan>> ForceRecovery(LeaderContext& context,
                                                       RestoreVerifier& verifier,
+                                                      SummaryPublisher& summaries,
                                                       proto::ForceRecoveryRequest request,
                                                       RecoveryScope scope) {
   // A new leader has not heard yet which of the removed nodes still run.
@@ -302,13 +362,20 @@ Task<Result<proto::ForcedRecoveryPlan>> ForceRecovery(LeaderContext& context,
     co_return Status(StatusCode::kConflict, "volume {} has ID {}, not {}", request.name(), id,
                      request.volume_id());
   }
-  std::optional<proto::VolumeRecord> record;
-  auto plan = RecoverChunks(context, verifier, *volume, request, scope, survey, record);
-  while (record) {
-    co_await context.writer.WriteVolume(*std::exchange(record, std::nullopt));
+  Prerequisites required;
+  auto plan = RecoverChunks(context, verifier, *volume, request, scope, survey, required);
+  while (required.record || !required.unsaved_sources.empty()) {
+    if (required.record) {
+      co_await context.writer.WriteVolume(*std::exchange(required.record, std::nullopt));
+      required.saved_sources.clear();
+    } else {
+      CLEAT_CO_RETURN_IF_ERROR(
+          co_await SaveSummaryOnNodes(context, summaries, required.unsaved_sources));
+      required.saved_sources.merge(std::exchange(required.unsaved_sources, {}));
+    }
     CLEAT_CO_ASSIGN_OR_RETURN(volume, FindWritableVolume(context, request.name()));
     if (volume->GetId() != id) co_return Status(StatusCode::kNotFound, "the volume was deleted");
-    plan = RecoverChunks(context, verifier, *volume, request, scope, survey, record);
+    plan = RecoverChunks(context, verifier, *volume, request, scope, survey, required);
   }
   for (; volume != nullptr && volume->pending_chunk_write_count > 0;
        volume = context.state.FindVolume(id)) {

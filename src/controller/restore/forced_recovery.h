@@ -2,6 +2,7 @@
 
 #include "controller/leader_context.h"
 #include "controller/restore/restore_verifier.h"
+#include "controller/restore/summary_publisher.h"
 #include "rpc/admin.pb.h"
 
 namespace cleat {
@@ -15,6 +16,7 @@ enum class RecoveryScope : uint8_t { kAllChunks, kMergesOnly };
 // With kMergesOnly, which serves kForceMerge, only such chunks are recovered.
 Task<Result<proto::ForcedRecoveryPlan>> ForceRecovery(LeaderContext& context,
                                                       RestoreVerifier& verifier,
+                                                      SummaryPublisher& summaries,
                                                       proto::ForceRecoveryRequest request,
                                                       RecoveryScope scope);
 

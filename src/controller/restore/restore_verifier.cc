@@ -96,6 +96,11 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
   add_boots(summary.boots_before_restore());
   if (is_from_before_restore) add_boots(summary.boots());
   state.reported_deletions.AddSet(ListDeletedVolumes(summary));
+  for (const proto::VolumeSize& volume : summary.volumes()) {
+    if (volume.lost_snapshot_ids().empty()) continue;
+    state.reported_lost_snapshot_ids[{volume.volume_id()}].AddSet(
+        IdSet(volume.lost_snapshot_ids()));
+  }
   Tick();
 }
 
@@ -126,6 +131,7 @@ void RestoreVerifier::Tick() {
   for (const std::string& name : context_.state.unlisted_node_names)
     AddPlaceholderNode(ComputeNodeId(name));
   volumes_.AdoptReportedSizes();
+  volumes_.AdoptLostSnapshots();
   if (!context_.state.HasUnverifiedChunks() && !volumes_.IsBusy()) latest_records_.clear();
 }
 
@@ -277,8 +283,8 @@ Status RestoreVerifier::CheckSizeIsKnown(const VolumeState& volume) {
   ClusterState& state = context_.state;
   if (volume.GetId().value >= state.cluster.record.restore_version()) return {};
   const NodeState* awaited_node = FindUnreportedNode(state);
-  bool is_known =
-      !volumes_.IsBusy() && state.GetReportedSize(volume.GetId()) <= volume.record.size_bytes();
+  bool is_known = !volumes_.IsBusy() && !volumes_.HasUnstoredSnapshotLoss(volume) &&
+                  state.GetReportedSize(volume.GetId()) <= volume.record.size_bytes();
   // Two members of the last chunk have saved the size of any resize.
   if (const ChunkState& chunk = volume.chunks.back(); is_known && chunk.record.is_unverified) {
     const ChunkRecord record = GetLatestRecord(chunk);

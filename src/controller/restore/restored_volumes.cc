@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "controller/restore/restored_replicas.h"
+#include "controller/snapshots/snapshot_records.h"
 #include "controller/volumes/writer_epochs.h"
 
 namespace cleat {
@@ -53,6 +54,33 @@ void RestoredVolumes::AdoptReportedSizes() {
     }
     ++entry;
   }
+}
+
+void RestoredVolumes::AdoptLostSnapshots() {
+  ClusterState& state = context_.state;
+  auto& reported = state.reported_lost_snapshot_ids;
+  for (auto entry = reported.begin(); entry != reported.end();) {
+    const VolumeState* volume = state.FindVolume(entry->first);
+    if (volume == nullptr ? !state.IsVolumeUnknown(entry->first)
+                          : !HasUnstoredSnapshotLoss(*volume)) {
+      entry = reported.erase(entry);
+      continue;
+    }
+    if (volume != nullptr && !volume->has_pending_write && !volume->is_being_deleted) {
+      proto::VolumeRecord record = volume->record;
+      AddLostSnapshots(record, entry->second);
+      std::ignore = context_.writer.WriteVolume(std::move(record));
+    }
+    ++entry;
+  }
+}
+
+bool RestoredVolumes::HasUnstoredSnapshotLoss(const VolumeState& volume) const {
+  const auto reported = context_.state.reported_lost_snapshot_ids.find(volume.GetId());
+  if (reported == context_.state.reported_lost_snapshot_ids.end()) return false;
+  IdSet ids = reported->second;
+  ids.RemoveSet(IdSet(volume.record.lost_snapshot_ids()));
+  return ids != IdSet();
 }
 
 bool RestoredVolumes::PrepareNewChunks(const VolumeState& volume) {

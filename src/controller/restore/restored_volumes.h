@@ -18,6 +18,10 @@ class RestoredVolumes {
   void RequireChunk(ChunkId chunk);
   // Adopts what is possible of ClusterState::reported_sizes.
   void AdoptReportedSizes();
+  // X9. Stores ClusterState::reported_lost_snapshot_ids in the volumes' records.
+  void AdoptLostSnapshots();
+  // Whether that is still to be done for `volume`.
+  bool HasUnstoredSnapshotLoss(const VolumeState& volume) const;
   // Returns whether the writer epoch of the volume's missing chunks is known. If not, asks for it.
   bool PrepareNewChunks(const VolumeState& volume);
   bool IsBusy() const { return recovery_.IsRunning(); }

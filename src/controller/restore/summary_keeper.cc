@@ -55,6 +55,7 @@ Task<> SummaryKeeper::SetCurrentSummary(Clock& clock, const MetadataCache& cache
     proto::VolumeSize& volume = *volumes.add_volumes();
     volume.set_volume_id(record.volume_id());
     volume.set_size_bytes(record.size_bytes());
+    *volume.mutable_lost_snapshot_ids() = record.lost_snapshot_ids();
     volumes.set_version(std::max(volumes.version(), record.version()));
   }
   MetadataSnapshot snapshot;

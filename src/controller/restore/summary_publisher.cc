@@ -19,6 +19,14 @@ uint64_t GetStoredSize(ClusterState& state, VolumeId id) {
                                         : std::max(own_bytes, state.reported_stored_sizes[id]);
 }
 
+IdSet ListLostSnapshots(ClusterState& state, VolumeId id) {
+  const VolumeState* volume = state.FindVolume(id);
+  IdSet ids = volume == nullptr ? IdSet() : IdSet(volume->record.lost_snapshot_ids());
+  const auto reported = state.reported_lost_snapshot_ids.find(id);
+  if (reported != state.reported_lost_snapshot_ids.end()) ids.AddSet(reported->second);
+  return ids;
+}
+
 uint64_t GetHighestRecordVersion(const ClusterState& state) {
   uint64_t version = state.cluster.record.version();
   for (const NodeState* node : state.GetNodes())
@@ -91,6 +99,7 @@ std::string EncodeSummary(ClusterState& state, bool has_positions) {
     const uint64_t stored_bytes = GetStoredSize(state, id);
     if (stored_bytes < size_bytes) volume.set_stored_size_bytes(stored_bytes);
     volume.set_is_from_before_restore(state.GetReportedSize(id) == size_bytes);
+    *volume.mutable_lost_snapshot_ids() = ListLostSnapshots(state, id).Encode();
   }
   return summary.SerializeAsString();
 }

@@ -11,8 +11,10 @@
 namespace cleat {
 namespace {
 
-SnapshotId GetMaxIntactSnapshotId(const proto::VolumeRecord& volume) {
-  return volume.has_max_intact_snapshot_id() ? volume.max_intact_snapshot_id() : kMaxSnapshotId;
+// For an ID that the record does not list.
+bool IsLost(const proto::VolumeRecord& volume, SnapshotId id) {
+  return (volume.has_max_intact_snapshot_id() && id > volume.max_intact_snapshot_id()) ||
+         IdSet(volume.lost_snapshot_ids()).Contains(id);
 }
 
 bool IsImportGuard(const proto::Snapshot& snapshot) {
@@ -65,7 +67,7 @@ Result<proto::Snapshot> FindCompleteSnapshot(const proto::VolumeRecord& volume,
 }
 
 bool IsSnapshotDeleted(const proto::VolumeRecord& volume, SnapshotId id) {
-  if (id > volume.snapshot_id()) return id > GetMaxIntactSnapshotId(volume);
+  if (id > volume.snapshot_id()) return IsLost(volume, id);
   return !std::ranges::binary_search(volume.snapshots(), id, {}, &proto::Snapshot::snapshot_id);
 }
 
@@ -111,6 +113,21 @@ bool RemoveSnapshotsAfter(proto::VolumeRecord& volume, SnapshotId max_intact_id)
   return !lost.empty() || !is_recorded;
 }
 
+bool AddLostSnapshots(proto::VolumeRecord& volume, const IdSet& ids) {
+  const IdSet old_ids(volume.lost_snapshot_ids());
+  IdSet lost_ids = old_ids;
+  lost_ids.AddSet(ids);
+  if (lost_ids == old_ids) return false;
+  *volume.mutable_lost_snapshot_ids() = lost_ids.Encode();
+  auto& snapshots = *volume.mutable_snapshots();
+  const auto lost = std::ranges::remove_if(snapshots, [&](const proto::Snapshot& snapshot) {
+    return lost_ids.Contains(snapshot.snapshot_id()) && !IsImportGuard(snapshot);
+  });
+  if (!lost.empty()) volume.set_needs_snapshot_markers(true);
+  snapshots.erase(lost.begin(), lost.end());
+  return true;
+}
+
 void ApplyReportedSnapshots(proto::VolumeRecord& volume, const SnapshotTable& reported,
                             uint64_t first_identity) {
   const SnapshotTable marked = BuildSnapshotTable(volume);
@@ -121,21 +138,26 @@ void ApplyReportedSnapshots(proto::VolumeRecord& volume, const SnapshotTable& re
     volume.mutable_snapshots()->rbegin()->set_size_bytes(
         FindDescription(volume, reported, id).size_bytes);
   }
-  const SnapshotId max_id = GetMaxIntactSnapshotId(volume);
+  IdSet intact_ids;
   for (const SnapshotIdRange& ids : reported.ListLiveIds()) {
     // The first marker deletes the IDs below it, so no chunk has kept a marker.
     if (ids.first < kMinSnapshotId) continue;
-    for (SnapshotId id = std::max(ids.first, volume.snapshot_id() + 1);
-         id <= std::min(ids.last, max_id) && volume.snapshots_size() < kMaxSnapshotsPerVolume;
+    intact_ids.AddRange(std::max(ids.first, volume.snapshot_id() + 1), ids.last + 1);
+  }
+  intact_ids.RemoveSet(IdSet(volume.lost_snapshot_ids()));
+  for (const proto::IdRange& ids : intact_ids.Encode()) {
+    for (SnapshotId id = ids.begin();
+         id < ids.end() && !IsLost(volume, id) && volume.snapshots_size() < kMaxSnapshotsPerVolume;
          ++id) {
       AddRecoveredSnapshot(volume, id, FindDescription(volume, reported, id), first_identity++);
     }
   }
   for (const auto& [id, description] : reported.GetDescriptions()) {
-    if (id > std::max(max_id, volume.snapshot_id()) && description.is_import_guard != 0) {
+    if (id > volume.snapshot_id() && IsLost(volume, id) && description.is_import_guard != 0) {
       AddRecoveredSnapshot(volume, id, description, first_identity++);
     }
   }
+  std::ranges::sort(*volume.mutable_snapshots(), {}, &proto::Snapshot::snapshot_id);
   volume.set_snapshot_id(reported.GetLatestId());
   volume.clear_max_intact_snapshot_id();
   volume.set_needs_snapshot_markers(BuildSnapshotTable(volume) != marked);

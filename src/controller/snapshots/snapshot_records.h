@@ -2,6 +2,7 @@
 
 // Pure functions on the snapshots in a volume's record.
 
+#include "controller/metadata/id_set.h"
 #include "replication/snapshot_table.h"
 #include "rpc/metadata.pb.h"
 
@@ -26,6 +27,8 @@ bool RemoveSnapshots(proto::VolumeRecord& volume, SnapshotIdRange ids);
 // X9. For a forced recovery, whose sources may lack the writes of snapshots after `max_intact_id`.
 // Keeps the guard of an import (X12).
 bool RemoveSnapshotsAfter(proto::VolumeRecord& volume, SnapshotId max_intact_id);
+// X9. Adds `ids` to those that are never listed again, and removes their snapshots but a guard.
+bool AddLostSnapshots(proto::VolumeRecord& volume, const IdSet& ids);
 
 // X7. Every chunk has logged BuildSnapshotTable(volume), and `reported` is the union of their
 // tables. Completes the pending snapshot. Restored metadata also gains the snapshots that were

@@ -225,14 +225,22 @@ TEST_F(SnapshotTest, ForcedRecoveryDeletesTheSnapshotsThatTheSurvivorLacks) {
   CheckSnapshots();
 }
 
+// The parameter is whether the backup lists the snapshot.
+class LostSnapshotTest : public SnapshotTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(, LostSnapshotTest, testing::Bool());
+
 // K603. The restore undoes the deletion of the snapshot before any chunk has logged it.
-TEST_F(SnapshotTest, DISABLED_RestoreRevivesNoSnapshotThatAForcedRecoveryHasLost) {
+TEST_P(LostSnapshotTest, RestoreRevivesNoSnapshotThatAForcedRecoveryHasLost) {
   volume->may_lose_writes = true;
   AuditForcedRecoveries(*cluster, *volume);
+  const SnapshotId kept_id = WriteAndCreateSnapshot();
+  simulation.RunFor(5s);
+  auto backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
   const std::vector<Node*> lost_nodes = {&FindPrimary(), FindBackups()[0]};
   FindBackups()[1]->machine.CrashProcesses();
   ASSERT_TRUE(IsOk(cluster->RunTask(snapshots_->CheckSnapshot(WriteAndCreateSnapshot()))));
-  const auto backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
+  if (GetParam()) backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
   for (Node* node : lost_nodes) {
     node->machine.LosePower();
     node->ReplaceDisk();
@@ -246,10 +254,13 @@ TEST_F(SnapshotTest, DISABLED_RestoreRevivesNoSnapshotThatAForcedRecoveryHasLost
   for (const uint64_t index : {0, 1}) request.add_chunk_indexes(index);
   ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().Call(kForceRecovery, request)).status()));
   WaitUntilHealthy();
+  OpenClient(AccessMode::kWriter);  // Its fence makes the cut.
   ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().RestoreMetadata(*backup, 1))));
   cluster->SetMessageFilter(nullptr);
   simulation.RunFor(30s);
   writer_ = &OpenClient(AccessMode::kWriter);
+  const SnapshotId last_id = WriteAndCreateSnapshot();
+  EXPECT_EQ(ListSnapshotIds(), (std::vector{kept_id, last_id}));
   CheckSnapshots();
 }
 
