@@ -96,7 +96,13 @@ Task<Result<proto::SnapshotList>> SnapshotService::ListSnapshots(
   proto::SnapshotList list;
   list.set_volume_id(volume->GetId().value);
   for (const proto::Snapshot& snapshot : volume->record.snapshots()) {
-    if (!IsPending(snapshot)) *list.add_snapshots() = snapshot;
+    if (!IsPending(snapshot)) {
+      *list.add_snapshots() = snapshot;
+    } else if (snapshot.name().starts_with(kImportSnapshotName)) {
+      // An import that is repeated at once must find the guard of its predecessor.
+      co_return Status(StatusCode::kUnavailable, "an import is taking snapshot {}@{}",
+                       request.volume_name(), snapshot.name());
+    }
   }
   co_return list;
 }

@@ -64,14 +64,16 @@ class SnapshotTest : public ScenarioTest {
     return cluster->RunTask(GetAdministrator().Call(kOpenVolume, request)).status();
   }
 
-  Status CreateImportGuard() {
+  Task<Result<proto::Snapshot>> StartImportGuard() {
     proto::CreateSnapshotRequest request;
     request.set_volume_name(volume->name);
     request.set_name(std::string(kImportSnapshotName));
     request.set_identity(1);
     request.set_importer_epoch(0);
-    return cluster->RunTask(GetAdministrator().Call(kCreateSnapshot, request)).status();
+    return GetAdministrator().Call(kCreateSnapshot, request);
   }
+
+  Status CreateImportGuard() { return cluster->RunTask(StartImportGuard()).status(); }
 
   Status OpenRoutes() {
     proto::OpenVolumeRequest request;
@@ -299,6 +301,17 @@ class ImportGuardTest : public SnapshotTest {
  protected:
   void SetUp() override { StartVolume(); }
 };
+
+TEST_F(ImportGuardTest, ListWaitsForAPendingGuard) {
+  WaitUntilHealthy();
+  ASSERT_TRUE(IsOk(cluster->RunTask(snapshots_->CreateSnapshot()).status()));
+  DropMarkers();
+  const auto creation = StartImportGuard();
+  simulation.RunFor(3s);
+  ASSERT_FALSE(creation.IsDone());
+  cluster->SetMessageFilter(nullptr);
+  EXPECT_EQ(ListSnapshotIds().size(), 2);
+}
 
 TEST_F(ImportGuardTest, GuardSurvivesAMetadataRestore) {
   const auto backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
