@@ -43,6 +43,8 @@ struct Message {
   Buffer payload;
   // Of a received payload, if the transport has computed them. They are never sent.
   PayloadChecksums checksums;
+  // Whether a commit waits for it. Only its sender knows this: see MessageReceiver::IsUrgent.
+  bool is_urgent = false;
 };
 
 // The progress of one connection, which includes parts of messages.

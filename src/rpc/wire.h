@@ -73,7 +73,7 @@ struct Packet {
   Buffer payload;
   Buffer trailer;              // Header bytes after a fixed-layout body.
   PayloadChecksums checksums;  // See Message.
-  bool is_urgent = false;      // A commit waits for it. Never a response. See MessageReceiver.
+  bool is_urgent = false;      // See Message. Never set in a received response.
 };
 
 // Returns a header that holds `envelope`, followed by `body_bytes` uninitialized bytes.
@@ -87,16 +87,18 @@ Message EncodeMessage(Envelope envelope, Packet<Body> packet) {
   if (packet.is_urgent && envelope.kind != MessageKind::kResponse) {
     envelope.status_code |= Envelope::kUrgentFlag;
   }
+  Buffer header;
   if constexpr (SelfEncodingBody<Body>) {
-    Buffer header = AllocateHeader(envelope, packet.body.GetEncodedBytes());
+    header = AllocateHeader(envelope, packet.body.GetEncodedBytes());
     packet.body.Encode(header.data() + sizeof(Envelope));
-    return {std::move(header), std::move(packet.payload)};
   } else if constexpr (FixedLayout<Body>) {
-    return {EncodeHeader(envelope, ViewBytes(packet.body), packet.trailer.view()),
-            std::move(packet.payload)};
+    header = EncodeHeader(envelope, ViewBytes(packet.body), packet.trailer.view());
   } else {
-    return {EncodeHeader(envelope, packet.body), std::move(packet.payload)};
+    header = EncodeHeader(envelope, packet.body);
   }
+  return {.header = std::move(header),
+          .payload = std::move(packet.payload),
+          .is_urgent = packet.is_urgent};
 }
 
 // `message.header` holds at least an Envelope. Returns nothing if the body is malformed.

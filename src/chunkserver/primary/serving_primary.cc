@@ -50,8 +50,8 @@ void ServingPrimary::Submit(Submission&& submission, ClientReply reply) {
     // Only the other requests are subject to the client's congestion window.
     const Duration latency =
         reply.RequestsPriority() ? Duration() : group_.GetQuorumDiskLatency(context_.Now());
-    reply.SendResponse(
-        Packet<WriteResponse>{{latency, result->epoch, result->seq, result->prefix_seq}});
+    reply.SendResponse(Packet<WriteResponse>{
+        .body = {latency, result->epoch, result->seq, result->prefix_seq}, .is_urgent = true});
   };
   sequencer_.Submit(std::move(submission));
 }

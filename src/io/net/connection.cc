@@ -102,6 +102,8 @@ void Connection::ScheduleSend() {
       return due_timer_.Start(queue_.GetNextDueTime() - now, [this] { ScheduleSend(); });
     }
   }
+  const WorkClass work_class = GetSendClass();
+  if (work_class == WorkClass::kForeground && !ShouldSendAtOnce()) return ScheduleForegroundSlice();
   send_scheduled_ = true;
   if (!queue_.IsEmpty() && queue_.IsNextFrameBulk()) {
     owner_->HandleBulkTransfer();
@@ -111,7 +113,6 @@ void Connection::ScheduleSend() {
     }
   }
   auto send = [self = shared_from_this()] { self->SendFrames(); };
-  const WorkClass work_class = GetSendClass();
   if (work_class == WorkClass::kForeground)
     return resources_.loop.Defer(EventLoop::Stage::kSend, std::move(send));
   // A write needs one backup, which has it sooner if the two sends are not interleaved.
@@ -122,13 +123,26 @@ void Connection::ScheduleSend() {
       : resources_.loop.GetSlices().PushBack(work_class, std::move(send), socket_.peer.volume);
 }
 
+bool Connection::ShouldSendAtOnce() const {
+  return GetSendClass() == WorkClass::kForeground &&
+         (queue_.HasUrgentFrame() || !unsent_bytes_.empty() || !owner_->PrioritizesUrgentFrames());
+}
+
+void Connection::ScheduleForegroundSlice() {
+  if (std::exchange(foreground_slice_scheduled_, true)) return;
+  resources_.loop.GetSlices().PushBack(WorkClass::kForeground, [self = shared_from_this()] {
+    self->foreground_slice_scheduled_ = false;
+    if (self->writable_ && !self->send_scheduled_) self->SendFrames();
+  });
+}
+
 void Connection::SendFrames() {
   send_scheduled_ = false;
   if (!IsOpen()) return;
   const Instant now = resources_.loop.Now();
   do {
     SendSlice(now);
-  } while (writable_ && HasDueBytes(now) && GetSendClass() == WorkClass::kForeground);
+  } while (writable_ && HasDueBytes(now) && ShouldSendAtOnce());
   if (owner_->GetWorkClass() != WorkClass::kForeground) UpdateSendWindow(now);
   owner_->HandleSendProgress();
   ScheduleSend();

@@ -52,6 +52,8 @@ class Connection final : public std::enable_shared_from_this<Connection>,
     virtual void HandleFailure(const Status& reason) = 0;
     // Returning false pauses receiving until ResumeReceive.
     virtual bool PollReceiveWindow(WorkClass /*work_class*/) { return true; }
+    // Whether foreground frames are sent in slices while none of them is urgent.
+    virtual bool PrioritizesUrgentFrames() const { return false; }
     // A frame over kMaxSmallFrameBytes is being sent or received.
     virtual void HandleBulkTransfer() {}
     virtual void HandleSendProgress() {}
@@ -92,6 +94,8 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   WorkClass GetSendClass() const {
     return SelectClass(!queue_.IsEmpty() && queue_.IsNextFrameBulk());
   }
+  bool ShouldSendAtOnce() const;
+  void ScheduleForegroundSlice();
   void SendFrames();
   void UpdateSendWindow(Instant now);
   void SendSlice(Instant now);
@@ -126,6 +130,7 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   int send_errno_ = 0;
   bool has_send_progressed_ = false;  // Only then may the next slice precede waiting ones.
   bool send_scheduled_ = false;
+  bool foreground_slice_scheduled_ = false;  // An urgent frame does not wait for that slice.
   bool has_bulk_timeout_ = false;
   std::string unsent_bytes_;
 

@@ -92,6 +92,7 @@ void FrameParser::UpdateChecksums() {
 void FrameQueue::Push(Message message, Instant due_time) {
   queued_bytes_ += GetFrameBytes(message);
   total_bytes_ += GetFrameBytes(message);
+  if (message.is_urgent) ++urgent_count_;
   entries_.push_back({std::move(message), due_time});
   if (due_time == Instant()) return;
   // Without injected latency, frames that are queued together would share one system call.
@@ -142,6 +143,7 @@ void FrameQueue::Advance(size_t byte_count) {
   total_bytes_ -= byte_count;
   front_offset_ += byte_count;
   if (front_offset_ < GetFrameBytes(entries_.front().message)) return;
+  if (entries_.front().message.is_urgent) --urgent_count_;
   entries_.pop_front();
   front_offset_ = 0;
 }
@@ -153,12 +155,14 @@ void FrameQueue::Prepend(FrameQueue& earlier) {
   front_offset_ = earlier.front_offset_;
   queued_bytes_ += earlier.queued_bytes_;
   total_bytes_ += earlier.queued_bytes_;
+  urgent_count_ += earlier.urgent_count_;
   earlier.Clear();
 }
 
 void FrameQueue::Clear() {
   total_bytes_ -= std::exchange(queued_bytes_, 0);
   front_offset_ = 0;
+  urgent_count_ = 0;
   entries_.clear();
 }
 

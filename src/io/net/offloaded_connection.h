@@ -163,6 +163,7 @@ class OffloadedConnection final  // NOLINT(clang-analyzer-optin.performance.Padd
   void HandleMessage(Message message) override;
   void HandleFailure(const Status& reason) override;
   bool PollReceiveWindow(WorkClass work_class) override;
+  bool PrioritizesUrgentFrames() const override { return true; }
   void HandleBulkTransfer() override { has_bulk_frames_.store(true, std::memory_order_relaxed); }
   void HandleSendProgress() override;
   void HandleReceiveProgress() override { thread_.incoming_.Flush(); }

@@ -46,6 +46,22 @@ TEST(FrameTest, FramesThatAreDueTogetherWaitForTheLastOne) {
   EXPECT_EQ(queue.GetNextDueTime(), start + 20us);
 }
 
+TEST(FrameTest, QueueHasAnUrgentFrameUntilItsLastByteIsPopped) {
+  uint64_t total_bytes = 0;
+  FrameQueue earlier(total_bytes);
+  FrameQueue queue(total_bytes);
+  earlier.Push({.is_urgent = true}, Instant());
+  queue.Push({}, Instant());
+  EXPECT_FALSE(queue.HasUrgentFrame());
+  queue.Prepend(earlier);
+  EXPECT_FALSE(earlier.HasUrgentFrame());
+  std::array<char, sizeof(FramePrefix) / 2> output = {};
+  queue.Pop(output, Instant());
+  EXPECT_TRUE(queue.HasUrgentFrame());
+  queue.Pop(output, Instant());
+  EXPECT_FALSE(queue.HasUrgentFrame());
+}
+
 TEST(FrameTest, LargePayloadIsPoppedWithoutCopy) {
   uint64_t total_bytes = 0;
   FrameQueue queue(total_bytes);
