@@ -8,7 +8,7 @@ The base had 1.28 to 1.60 ms on these hosts when they were quiet, and [1.14 on a
 
 ## Method
 
-The load is `bench/compare.py build --rates N`, on the reference profile, with commit 3377a1e7 and an uncommitted patch. The patch put timestamps into each frame and selected
+The load is `bench/compare.py build --rates N`, on the reference profile, with the patch c1a4de6a, which 7889200a removed. The patch put timestamps into each frame and selected
 the variants at run time, so none of the losing options has a commit. All processes changed their variant every 500 ms, and the first 100 ms of each turn were not counted.
 The order changed in each round, except in the first series.
 
