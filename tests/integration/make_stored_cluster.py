@@ -27,6 +27,9 @@ EARLY_OPERATIONS = [
 LATE_OPERATIONS = [(5, 1000, 5000), (6, 512 * KIB, 16 * KIB), (0, 300 * KIB + 7, 9000)]
 # Directly before SIGKILL, so these are only in the logs.
 LAST_OPERATIONS = [(7, 900 * KIB, 256 * KIB), (8, 2000, 777), (0, CHUNK_BYTES - 100, 4 * KIB)]
+# The number of operations that each snapshot has.
+SNAPSHOTS = {"early": len(EARLY_OPERATIONS), "late": len(EARLY_OPERATIONS + LATE_OPERATIONS)}
+CLONES = {"clone": "late"}  # The snapshot of each.
 FILES = {"empty": (1, 0), "small": (2, 100), "directory/nested/large": (3, 300 * KIB + 5)}
 
 
@@ -67,8 +70,18 @@ def populate_cluster(cluster: Cluster, contents: Path) -> None:
     with serve_nbd(cluster.config, "blocks") as server:
         handle = server.connect()
         apply_operations(handle, EARLY_OPERATIONS)
+        cluster.run("snapshot", "create", "blocks", "early")
+        apply_operations(handle, LATE_OPERATIONS[:1])
+        cluster.run("snapshot", "create", "blocks", "deleted")
         restart_chunkservers(cluster)
-        apply_operations(handle, LATE_OPERATIONS)
+        apply_operations(handle, LATE_OPERATIONS[1:])
+        cluster.run("snapshot", "create", "blocks", "late")
+        cluster.run("snapshot", "delete", "blocks", "deleted")
+        for clone, snapshot in CLONES.items():
+            cluster.run("volume", "clone", f"blocks@{snapshot}", clone)
+        cluster.run("snapshot", "export", "blocks@early", contents / "early.cleat")
+        cluster.run("snapshot", "export", "blocks@late", contents / "late.cleat",
+                    "--since", "early")
         cluster.run("volume", "verify", "blocks")
         cluster.run("metadata", "backup", contents / "metadata.backup")
         chunkservers = cluster.list_nodes("chunkserver")
@@ -77,7 +90,8 @@ def populate_cluster(cluster: Cluster, contents: Path) -> None:
             os.kill(node.pid, signal.SIGKILL)
     (contents / "manifest.json").write_text(json.dumps({
         "written_by": run_cleat("--version").stdout.strip(), "size_bytes": 3 * CHUNK_BYTES,
-        "operations": EARLY_OPERATIONS + LATE_OPERATIONS + LAST_OPERATIONS, "files": FILES}))
+        "operations": EARLY_OPERATIONS + LATE_OPERATIONS + LAST_OPERATIONS, "files": FILES,
+        "snapshots": SNAPSHOTS, "clones": CLONES}))
 
 
 def main() -> None:

@@ -14,7 +14,7 @@ from harness.stored_cluster import (CLUSTER_FLAGS, generate_data, get_archive,
                                     list_data_directories, replace_stored_state, write_metadata)
 from harness.volume_data import CHUNK_BYTES, MIB, assert_pattern, write_pattern
 
-DISK_COUNTS = {get_archive(1): 1, get_archive(3): 2, get_archive(4): 1}
+DISK_COUNTS = {get_archive(1): 1, get_archive(3): 2, get_archive(4): 1, get_archive(5): 1}
 
 
 def replay_operations(operations):
@@ -54,8 +54,28 @@ def export_volume(data_directory, volume_id, output_directory):
     return windows
 
 
+def assert_windows_equal(cluster, volume_name, expected):
+    with serve_nbd(cluster.config, volume_name, "--read-only") as server:
+        handle = server.connect()
+        assert [start for start, data in expected.items() if handle.pread(MIB, start) != data] == []
+
+
+def assert_snapshots_equal(cluster, manifest, export_directory):
+    """Check the stored snapshots, their clones, and the imports of their stored exports."""
+    for name, operation_count in manifest.get("snapshots", {}).items():
+        cluster.run("snapshot", "import", export_directory / f"{name}.cleat", "imported")
+        expected = replay_operations(manifest["operations"][:operation_count])
+        for volume_name in ("blocks", "imported"):
+            assert_windows_equal(cluster, f"{volume_name}@{name}", expected)
+        for clone, snapshot in manifest["clones"].items():
+            if snapshot == name:
+                assert_windows_equal(cluster, clone, expected)
+
+
 def assert_files_equal(cluster, files):
-    assert cluster.get_report("fsck", "files")["file_count"] == len(files)
+    report = cluster.get_report("fsck", "files")
+    # Since release 0.3.0, a writer keeps a deleted file for its readers for a few seconds.
+    assert report["file_count"] - report["orphan_count"] == len(files)
     if not CAN_MOUNT:
         return
     with mount_volume(cluster.config, "files", "--read-only") as mount:
@@ -83,13 +103,12 @@ def test_stored_cluster_opens_with_every_byte(start_cluster, directory, archive,
         assert [path.name for path in node.data_directory.glob("*.log*")] == ["shard-0.log"]
 
     volumes = {volume["name"]: volume for volume in cluster.get_report("volume", "list")["volumes"]}
-    assert sorted(volumes) == ["blocks", "files"]
+    assert set(volumes) == {"blocks", "files", *manifest.get("clones", {})}
     assert volumes["blocks"]["size_bytes"] == manifest["size_bytes"]
     assert "00000000000000ab" in cluster.run("credentials", "list-revoked").stdout
     expected = replay_operations(manifest["operations"])
-    with serve_nbd(cluster.config, "blocks", "--read-only") as server:
-        handle = server.connect()
-        assert [start for start, data in expected.items() if handle.pread(MIB, start) != data] == []
+    assert_windows_equal(cluster, "blocks", expected)
+    assert_snapshots_equal(cluster, manifest, directory)
     assert_files_equal(cluster, manifest["files"])
     for name in volumes:
         cluster.run("volume", "verify", name)
