@@ -69,7 +69,7 @@ class SliceQueue {
     GetSlices(running_class_).Charge(time.count());
   }
 
- private:
+ public:
   using VolumeSlices = FairQueue<VolumeId, Callback<>>;
 
   // A volume's turn is about one slice.
