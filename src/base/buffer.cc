@@ -9,7 +9,6 @@
 #include "base/free_list.h"
 #include "base/product_limits.h"
 #include "base/units.h"
-#include "base/trace.h"
 
 namespace cleat {
 namespace {
@@ -56,7 +55,6 @@ char* AllocateAlignedMemory(size_t size) {
   thread_local int consecutive_miss_count = 0;
   if (consecutive_miss_count < kMaxAlignmentMisses) {
     auto exact = std::make_unique_for_overwrite<char[]>(size);
-    if (trace::Exp(128)) trace::PrefetchW(*(char* volatile*)exact.get(), 1);
     const bool is_aligned = GetPaddingBytes(exact.get()) == 0;
     consecutive_miss_count = is_aligned ? 0 : consecutive_miss_count + 1;
     if (is_aligned) return exact.release();

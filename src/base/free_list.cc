@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/units.h"
-#include "base/trace.h"
 
 namespace cleat {
 namespace {
@@ -47,9 +46,7 @@ size_t GetClassBytes(size_t index) { return (index + 1) * kGranuleBytes; }
 [[gnu::noinline]] void* AllocateNewBlock(size_t size) {
   if (!std::exchange(is_initialized, true)) thread_local const FreeListOwner owner;
   const size_t index = GetClassIndex(size);
-  void* p = ::operator new(index < kClassCount && kMaxBytesPerClass > 0 ? GetClassBytes(index) : size);
-  if (trace::Exp(128)) trace::PrefetchW(*(char* volatile*)p, std::min<size_t>(size, 256));
-  return p;
+  return ::operator new(index < kClassCount && kMaxBytesPerClass > 0 ? GetClassBytes(index) : size);
 }
 
 }  // namespace
@@ -61,7 +58,6 @@ void* AllocateFromFreeList(size_t size) {
   list.available_bytes += GetClassBytes(index);
   FreeBlock* block = std::exchange(list.head, list.head->next);
   __builtin_prefetch(list.head);
-  if (trace::wide) trace::PrefetchW((char*)list.head, std::min<size_t>(size, 256));
   return block;
 }
 

@@ -12,7 +12,6 @@
 #include "base/free_list.h"
 #include "base/product_limits.h"
 #include "base/status.h"
-#include "base/trace.h"
 #include "base/tuning.h"
 #include "base/work_class.h"
 #include "io/peer_identity.h"
@@ -44,8 +43,6 @@ struct Message {
   Buffer payload;
   // Of a received payload, if the transport has computed them. They are never sent.
   PayloadChecksums checksums;
-  bool is_urgent = false;
-  trace::Times times;
 };
 
 // The progress of one connection, which includes parts of messages.

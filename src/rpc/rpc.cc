@@ -192,7 +192,7 @@ void Rpc::HandleMessage(const std::shared_ptr<Channel>& channel, Message message
 
 bool Rpc::IsUrgent(const Message& message) const {
   std::string_view bytes = message.header.view();
-  return trace::Exp(2) || ConsumeStruct<Envelope>(bytes).value_or(Envelope()).IsUrgent();
+  return ConsumeStruct<Envelope>(bytes).value_or(Envelope()).IsUrgent();
 }
 
 void Rpc::HandleReceiveDelay(Channel& channel) { SendNotification(channel, kReceiveDelayed, {}); }

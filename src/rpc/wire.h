@@ -90,10 +90,10 @@ Message EncodeMessage(Envelope envelope, Packet<Body> packet) {
   if constexpr (SelfEncodingBody<Body>) {
     Buffer header = AllocateHeader(envelope, packet.body.GetEncodedBytes());
     packet.body.Encode(header.data() + sizeof(Envelope));
-    return {std::move(header), std::move(packet.payload), {}, packet.is_urgent};
+    return {std::move(header), std::move(packet.payload)};
   } else if constexpr (FixedLayout<Body>) {
     return {EncodeHeader(envelope, ViewBytes(packet.body), packet.trailer.view()),
-            std::move(packet.payload), {}, packet.is_urgent};
+            std::move(packet.payload)};
   } else {
     return {EncodeHeader(envelope, packet.body), std::move(packet.payload)};
   }

@@ -69,7 +69,7 @@ class SliceQueue {
     GetSlices(running_class_).Charge(time.count());
   }
 
- public:
+ private:
   using VolumeSlices = FairQueue<VolumeId, Callback<>>;
 
   // A volume's turn is about one slice.

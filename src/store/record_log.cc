@@ -67,7 +67,6 @@ Result<PendingAppend*> RecordLog::FindOrStartAppend(Record& record) {
   context_.log.AppendRecord(
       {.entry = std::move(entry),
        .flow = {record.work_class, metadata_.GetChunk().volume},
-       .is_urgent = record.is_urgent,
        .on_completion = [this, append = std::move(append)](const Status& status) {
          CompleteAppend(*append, status);
        }});

@@ -51,7 +51,6 @@ void Follower::HandleAppend(const std::shared_ptr<Channel>& channel,
                 .payload = std::move(message.payload),
                 .block_crcs = std::move(block_crcs),
                 .work_class = channel->GetWorkClass()};
-  record.is_urgent = message.is_urgent;
   if (!replica_.IsFollowing(epoch_) || record.header.epoch != epoch_ ||
       record.header.chunk != replica_.GetChunk()) {
     SendStatus(*channel, 0);

@@ -4,7 +4,6 @@
 
 #include "base/product_limits.h"
 #include "base/test_hooks.h"
-#include "base/trace.h"
 #include "base/tuning.h"
 #include "io/forwarding_disk.h"
 #include "store/store_files.h"
@@ -89,7 +88,6 @@ class DiskMonitor::TrackedFile final : public File {
                                   bool checks_size) {
     CLEAT_CO_RETURN_IF_ERROR(co_await operation);
     if (link->registry.IsUnreadable()) co_await WaitUntilReadable(*link);
-    if (trace::Exp(64)) co_return Status();
     CLEAT_CO_ASSIGN_OR_RETURN(const std::optional<uint64_t> size_bytes,
                               link->registry.VerifyFile(link->disk, link->name));
     if (!checks_size || !size_bytes || *size_bytes >= link->size_bytes) co_return Status();

@@ -51,7 +51,7 @@ void ServingPrimary::Submit(Submission&& submission, ClientReply reply) {
     const Duration latency =
         reply.RequestsPriority() ? Duration() : group_.GetQuorumDiskLatency(context_.Now());
     reply.SendResponse(
-        Packet<WriteResponse>{{latency, result->epoch, result->seq, result->prefix_seq}, {}, {}, {}, true});
+        Packet<WriteResponse>{{latency, result->epoch, result->seq, result->prefix_seq}});
   };
   sequencer_.Submit(std::move(submission));
 }

@@ -1,7 +1,6 @@
 #include "cli/bench/load_generator.h"
 
 #include <algorithm>
-#include "base/trace.h"
 
 namespace cleat::bench {
 namespace {
@@ -144,13 +143,6 @@ void LoadGenerator::HandleCompletion(const Request& request) {
       statistics.completed_bytes += length;
     }
   };
-  if (static thread_local unsigned n; (source.stream_index == 3 || source.stream_index == 1) && ++n % 8 == 0 && IsMeasured(request.due_at)) trace::Log({{10, (uint32_t)source.stream_index, (uint32_t)((request.completed_at - request.due_at) / 1us), 0, (uint32_t)(request.due_at.time_since_epoch() / 1ms)}});
-  if (source.stream_index == 0) {
-    const auto us = [](TimePoint t) { return (uint32_t)(t.time_since_epoch() / 1us); };
-    const auto log = [&](TimePoint due) { if (IsMeasured(due)) trace::Log({{5, us(due), us(std::max(due, request.allowed_at)), us(request.submitted_at), us(request.completed_at), (uint32_t)request.range.offset, (uint32_t)request.range.length, (uint32_t)workload_->rate, (uint32_t)(due.time_since_epoch() / 1ms)}}); else trace::Log({{6}}); };
-    log(request.due_at);
-    for (const auto& g : source.grouped_due_times_and_lengths) log(g.first);
-  }
   uint64_t first_length = request.range.length;
   for (const auto& [due_at, length] : source.grouped_due_times_and_lengths) {
     record(due_at, length);

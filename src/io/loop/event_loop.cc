@@ -12,7 +12,6 @@
 
 #include "base/fork_guard.h"
 #include "base/thread.h"
-#include "base/trace.h"
 #include "base/tuning.h"
 #include "io/loop/fd_watcher.h"
 #include "io/loop/preemption.h"
@@ -41,7 +40,6 @@ Result<std::unique_ptr<EventLoop>> EventLoop::Start(const std::string& name, Dur
   Result<std::thread> thread =
       StartThread([self = loop.get(), name, created = std::move(created)]() mutable {
         pthread_setname_np(pthread_self(), name.substr(0, kMaxThreadNameBytes).c_str());
-        trace::kind = name.find("-net-") != name.npos ? 2 : name.starts_with("shard") ? 1 : name == "emulated-disk-0" ? 3 : name.starts_with("emul") ? 5 : 4;
         const Status status = self->CreateRing();  // A single-issuer ring belongs to its creator.
         created.set_value(status);
         if (status.ok()) self->Run();
@@ -166,7 +164,6 @@ void EventLoop::Run() {
 void EventLoop::RunIteration() {
   std::optional<ForkGuard> fork_guard;
   if (is_fork_guarded_) fork_guard.emplace();
-  trace::Update();
   const Instant start = Now();
   RunCallbacks(stages_[static_cast<size_t>(Stage::kNextIteration)]);
   if (HasKernelWork()) RunKernelWork();
@@ -215,13 +212,11 @@ void EventLoop::RunOutputStages() {
 void EventLoop::RunSlices(Instant iteration_start) {
   Instant now = Now();
   slices_.ChargeForeground(now - iteration_start);
-  if (now - iteration_start > 70us) trace::Log({{7, trace::kind, 9, uint32_t((now - iteration_start) / 1us), uint32_t(trace::Ns() / 1000000)}});
   while (slices_.PollSlice(HasForegroundWork() || timers_.GetNextDeadline() <= now)) {
     slices_.PopSlice()();
     RunReadyTasks();
     const Instant previous = std::exchange(now, Now());
     slices_.ChargeSlice(now - previous);
-    if (now - previous > 70us) trace::Log({{7, trace::kind, (uint32_t)slices_.running_class_, uint32_t((now - previous) / 1us), uint32_t(trace::Ns() / 1000000)}});
   }
   busy_time_.store(GetBusyTime() + (now - iteration_start), std::memory_order_relaxed);
 }
@@ -284,12 +279,6 @@ bool EventLoop::SpinForEvents(Instant now) {
   const Instant deadline = polling_policy_.GetSpinDeadline(now, next_timer);
   while (!HasEvents() && now < next_timer) {
     if (now >= deadline) return false;
-    if (trace::Exp(512)) {
-      for (const Instant end = std::min(now + 8us, next_timer); now < end; now = Now()) {
-        for (int i = 0; i < 8; ++i) { if (HasEvents()) return true; __builtin_ia32_pause(); }
-      }
-      if (now >= next_timer) return true;
-    }
     sched_yield();  // The thread that would produce the event may be waiting for this CPU.
     const Instant previous = std::exchange(now, Now());
     if (DetectPreemption(now - previous)) {

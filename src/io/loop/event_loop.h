@@ -84,7 +84,6 @@ class EventLoop final  // NOLINT(clang-analyzer-optin.performance.Padding)
   void Defer(Stage stage, Callback<> callback) {
     stages_[static_cast<size_t>(stage)].push_back(std::move(callback));
   }
-  void RunHandOffs() { auto& s = stages_[1]; for (auto& c : s) c(); s.clear(); }
   SliceQueue& GetSlices() { return slices_; }
 
   // See IoThread. Uses the ring's table of registered files.

@@ -95,20 +95,12 @@ bool Connection::HasDueBytes(Instant now) const {
 }
 
 void Connection::ScheduleSend() {
-  const bool can_wait = ((trace::kind == 2 && trace::Exp(2048)) || (trace::kind == 4 && trace::Exp(4096))) && !queue_.HasUrgentFrame();
-  if (send_scheduled_ || (can_wait && slice_scheduled_) || !writable_ || (unsent_bytes_.empty() && queue_.IsEmpty())) return;
+  if (send_scheduled_ || !writable_ || (unsent_bytes_.empty() && queue_.IsEmpty())) return;
   if (!HasDueBytes(Instant())) {  // Only injected latency sets a due time.
     if (const Instant now = resources_.loop.Now(); !HasDueBytes(now)) {
       if (due_timer_.IsPending()) return;
       return due_timer_.Start(queue_.GetNextDueTime() - now, [this] { ScheduleSend(); });
     }
-  }
-  if (can_wait && GetSendClass() == WorkClass::kForeground) {
-    slice_scheduled_ = true;
-    return resources_.loop.GetSlices().PushBack(WorkClass::kForeground, [self = shared_from_this()] {
-      self->slice_scheduled_ = false;
-      if (!self->send_scheduled_ && self->writable_ && self->IsOpen()) self->SendFrames();
-    });
   }
   send_scheduled_ = true;
   if (!queue_.IsEmpty() && queue_.IsNextFrameBulk()) {
@@ -136,7 +128,7 @@ void Connection::SendFrames() {
   const Instant now = resources_.loop.Now();
   do {
     SendSlice(now);
-  } while (writable_ && HasDueBytes(now) && GetSendClass() == WorkClass::kForeground && (queue_.HasUrgentFrame() || !((trace::kind == 2 && trace::Exp(2048)) || (trace::kind == 4 && trace::Exp(4096)))));
+  } while (writable_ && HasDueBytes(now) && GetSendClass() == WorkClass::kForeground);
   if (owner_->GetWorkClass() != WorkClass::kForeground) UpdateSendWindow(now);
   owner_->HandleSendProgress();
   ScheduleSend();

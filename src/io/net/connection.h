@@ -126,7 +126,6 @@ class Connection final : public std::enable_shared_from_this<Connection>,
   int send_errno_ = 0;
   bool has_send_progressed_ = false;  // Only then may the next slice precede waiting ones.
   bool send_scheduled_ = false;
-  bool slice_scheduled_ = false;
   bool has_bulk_timeout_ = false;
   std::string unsent_bytes_;
 

@@ -55,7 +55,6 @@ void FrameParser::AllocateMessage() {
   message_ = {Buffer::Allocate(prefix_.header_bytes),
               is_whole_blocks ? Buffer::AllocateAligned(prefix_.payload_bytes)
                               : Buffer::Allocate(prefix_.payload_bytes)};
-  message_.times = {prefix_.enq, prefix_.send, trace::Us()};
   UpdateBodyState();
 }
 
@@ -63,7 +62,6 @@ Message FrameParser::TakeMessage() {
   CLEAT_CHECK(state_ == State::kComplete);
   state_ = State::kReadingPrefix;
   received_bytes_ = 0;
-  message_.times.parsed = trace::Us();
   return std::move(message_);
 }
 
@@ -94,7 +92,6 @@ void FrameParser::UpdateChecksums() {
 void FrameQueue::Push(Message message, Instant due_time) {
   queued_bytes_ += GetFrameBytes(message);
   total_bytes_ += GetFrameBytes(message);
-  urgent_count_ += message.is_urgent;
   entries_.push_back({std::move(message), due_time});
   if (due_time == Instant()) return;
   // Without injected latency, frames that are queued together would share one system call.
@@ -111,7 +108,7 @@ size_t FrameQueue::Pop(std::span<char> output, Instant now, size_t max_copied_pa
     const Buffer& header = entries_.front().message.header;
     const Buffer& payload = entries_.front().message.payload;
     const FramePrefix prefix = {static_cast<uint32_t>(header.size()),
-                                static_cast<uint32_t>(payload.size()), entries_.front().message.times.enq, trace::Us()};
+                                static_cast<uint32_t>(payload.size())};
     const size_t remaining_bytes = GetFrameBytes(entries_.front().message) - front_offset_;
     const bool copies_payload =
         std::min(remaining_bytes, payload.size()) <= max_copied_payload_bytes;
@@ -145,7 +142,6 @@ void FrameQueue::Advance(size_t byte_count) {
   total_bytes_ -= byte_count;
   front_offset_ += byte_count;
   if (front_offset_ < GetFrameBytes(entries_.front().message)) return;
-  urgent_count_ -= entries_.front().message.is_urgent;
   entries_.pop_front();
   front_offset_ = 0;
 }
@@ -157,14 +153,12 @@ void FrameQueue::Prepend(FrameQueue& earlier) {
   front_offset_ = earlier.front_offset_;
   queued_bytes_ += earlier.queued_bytes_;
   total_bytes_ += earlier.queued_bytes_;
-  urgent_count_ += earlier.urgent_count_;
   earlier.Clear();
 }
 
 void FrameQueue::Clear() {
   total_bytes_ -= std::exchange(queued_bytes_, 0);
   front_offset_ = 0;
-  urgent_count_ = 0;
   entries_.clear();
 }
 

@@ -16,7 +16,6 @@ namespace cleat {
 struct FramePrefix {
   uint32_t header_bytes = 0;
   uint32_t payload_bytes = 0;
-  uint32_t enq = 0, send = 0;
 };
 
 // Larger frames are transferred in slices of the loop, and count against the receive memory limit.
@@ -89,7 +88,6 @@ class FrameQueue {
   void Clear();
 
   bool IsEmpty() const { return entries_.empty(); }
-  bool HasUrgentFrame() const { return urgent_count_ > 0; }
   size_t GetMessageCount() const { return entries_.size(); }
   uint64_t GetQueuedBytes() const { return queued_bytes_; }
   // Returns the bytes that have been taken from the first frame.
@@ -113,7 +111,6 @@ class FrameQueue {
   Instant group_start_time_;  // The first due time of the frames that share the last one.
   size_t front_offset_ = 0;   // Bytes of the first frame that were already popped.
   uint64_t queued_bytes_ = 0;
-  size_t urgent_count_ = 0;
   uint64_t& total_bytes_;
 };
 

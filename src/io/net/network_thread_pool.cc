@@ -27,7 +27,6 @@ NetworkThreadPool::NetworkThreadPool(EventLoop& home, std::vector<std::unique_pt
   for (std::unique_ptr<EventLoop>& loop : loops) {
     threads_.push_back(std::make_unique<NetworkThread>(home, std::move(loop), limits));
   }
-  foreground_.balancer.is_fg = true;
   home.SetHelperSelector([this](uint64_t byte_count) { return SelectHelper(byte_count); });
 }
 
@@ -71,7 +70,6 @@ void NetworkThreadPool::FinishSamplePeriod() {
       .home_utilization = GetUtilization(home_.GetBusyTime() - home_busy_time_, period),
       .is_hand_off_cheap =
           home_.IsPolling() && active_channel_count_ >= kMinConcurrentChannelCount};
-  trace::Log({{8, (uint32_t)getpid(), uint32_t(1000 * home_sample.home_utilization), (uint32_t)foreground_.balancer.GetActiveThreadCount(), uint32_t(trace::Ns() / 1000000)}});
   for (Group* group : {&foreground_, &background_}) {
     ThreadBalancer::Sample sample;
     sample.connections.reserve(group->entries.size());
@@ -86,7 +84,7 @@ void NetworkThreadPool::FinishSamplePeriod() {
   }
   saturation_.AddSample(home_sample);
   home_.SetSaturated(saturation_.IsSaturated());
-  home_.SetOverloaded(saturation_.IsOverloaded() && !trace::Exp(1));
+  home_.SetOverloaded(saturation_.IsOverloaded());
   if (!foreground_.entries.empty() || !background_.entries.empty() || home_.IsSaturated())
     StartSamplePeriod();
 }

@@ -4,7 +4,6 @@
 #include <tuple>
 
 #include "base/tuning.h"
-#include "base/trace.h"
 
 namespace cleat {
 namespace {
@@ -55,7 +54,6 @@ size_t ThreadBalancer::AssignThread() {
 void ThreadBalancer::UpdateThreadCount(const Sample& sample) {
   network_utilization_ +=
       (sample.network_utilization - network_utilization_) * kLoadSmoothingFactor;
-  if (trace::Exp(8) && is_fg) { active_thread_count_ = thread_costs_.size(); return; }
   const auto count = static_cast<double>(active_thread_count_);
   if (network_utilization_ > kMaxNetworkUtilization * count) {
     active_thread_count_ = std::min(active_thread_count_ + 1, thread_costs_.size());

@@ -52,7 +52,6 @@ class ThreadBalancer {
   size_t GetActiveThreadCount() const { return active_thread_count_; }
   // Returns the index of the thread for one more connection.
   size_t AssignThread();
-  bool is_fg = false;
 
  private:
   void UpdateThreadCount(const Sample& sample);

@@ -167,9 +167,7 @@ void OffloadedConnection::ReceiveMessages(std::span<MessageBatcher::Item> items)
   for (MessageBatcher::Item& item : items) {
     if (is_foreground() && owner_->IsUrgent(item.message)) {
       inbox_.push_front(std::move(item.message));
-      const bool has_payload = !inbox_.front().payload.empty();
       DeliverMessages(/*min_bytes=*/1);
-      if (has_payload && trace::Exp(16)) thread_.home_.RunHandOffs();
     } else {
       deferred_bytes += GetChargedBytes(item.message);
       inbox_.push_back(std::move(item.message));

@@ -68,7 +68,6 @@ class TcpNetwork::TcpChannel : public Channel,
   bool IsConnected() const { return connection_ || offloaded_; }
 
   bool Enqueue(Message message) {
-    message.times.enq = trace::Us();
     if (!ValidateFrameSize(message.header.size(), message.payload.size()).ok() ||
         !HasQueueSpace(GetFrameBytes(message))) {
       return false;
@@ -107,19 +106,6 @@ class TcpNetwork::TcpChannel : public Channel,
 
   void HandleMessage(Message message) final {
     if (network_.receiver_ == nullptr) return;
-    static const bool traces = getenv("DETAIL"); if (traces && message.header.size() >= 32) {
-      uint64_t w[20] = {};
-      message.header.view().copy((char*)w, sizeof(w));
-      const uint32_t method = w[0] & 0xffff, kind = (w[0] >> 16) & 0xffff;
-      const auto log = [&](uint32_t type, uint64_t a, uint64_t b, uint64_t c, uint64_t d, uint64_t e) {
-        const auto& t = message.times;
-        trace::Log({{type, t.enq, t.send, t.first, t.parsed, trace::Us(), (uint32_t)a, (uint32_t)b, (uint32_t)c, (uint32_t)d, (uint32_t)e, offloaded_ != nullptr, (uint32_t)GetWorkClass()}});
-      };
-      if (method == 1 && kind == 2 && w[3] == 0 && w[4] < (18 << 20)) log(1, w[2], w[7], w[1], w[4], w[5]);
-      if (method == 20 && w[3] == 0 && w[12] < (18 << 20)) log(2, w[2], w[15], w[11], w[4], 0);
-      if (method == 23 && w[3] == 0) log(3, w[2], w[4], w[8], w[9], 0);
-      if (method == 1 && kind == 3) log(4, w[1], 0, 0, 0, 0);
-    }
     RecordTraffic(message);
     network_.receiver_->HandleMessage(shared_from_this(), std::move(message));
   }

@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/test_hooks.h"
-#include "base/trace.h"
 
 namespace cleat {
 namespace {
@@ -55,12 +54,7 @@ void Log::AppendRecord(LogAppend append) {
   AccountAppend(append);
   const bool is_bulk = append.entry->payload_bytes_ > kMaxSmallPayloadBytes;
   if (append.flow.work_class == WorkClass::kForeground && !is_bulk) {
-    const bool is_urgent = append.is_urgent;
     foreground_lane_.queue.push_back(std::move(append));
-    if (is_urgent && trace::Exp(32)) {
-      if (!std::exchange(is_urgent_scheduled_, true)) tasks_.Add(SubmitUrgent());
-      return;
-    }
   } else {
     if (!is_bulk && append.flow.work_class != WorkClass::kRepair) {
       floods_.RecordBacklogWrite(append.flow.volume, runtime_.clock.Now());
@@ -90,15 +84,7 @@ void Log::ScheduleSubmission() {
   if (has_appends && !std::exchange(is_submission_scheduled_, true)) tasks_.Add(SubmitAfterYield());
 }
 
-Task<> Log::SubmitUrgent() {
-  co_await runtime_.executor.Yield();
-  is_urgent_scheduled_ = false;
-  SubmitLane(foreground_lane_);
-  reclaimer_.ScheduleReclaim();
-}
-
 Task<> Log::SubmitAfterYield() {
-  if (trace::Exp(32)) co_await runtime_.executor.WaitForSlice(WorkClass::kForeground);
   co_await runtime_.executor.Yield();
   is_submission_scheduled_ = false;
   for (Lane* lane : {&foreground_lane_, &metadata_lane_, &backlog_lane_}) SubmitLane(*lane);
@@ -176,7 +162,6 @@ Task<> Log::WriteAppends(Lane& lane, size_t append_count, uint64_t batch_bytes) 
     is_requested |= append.is_requested;
     items.push_back({append.entry, entry.payload_});
   }
-  if (static unsigned n; ++n % 16 == 0) trace::Log({{9, &lane == &foreground_lane_ ? 0u : &lane == &backlog_lane_ ? 1u : 2u, 0, 0, uint32_t(trace::Ns() / 1000000)}});
   ++lane.write_count;
   lane.write_bytes += batch_bytes;
   const bool is_foreground = &lane == &foreground_lane_;

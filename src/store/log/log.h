@@ -25,7 +25,6 @@ struct LogAppend {
   std::shared_ptr<LogEntry> predecessor;
   DiskFlow flow;
   bool is_requested = true;  // Whether it raises StoreStats::position.
-  bool is_urgent = false;
   // Runs once, never inline, when the entry is durable or the log has failed.
   Callback<void(const Status&)> on_completion;
 };
@@ -112,8 +111,6 @@ class Log {
   void AccountAppend(const LogAppend& append);
   void ScheduleSubmission();
   Task<> SubmitAfterYield();
-  Task<> SubmitUrgent();
-  bool is_urgent_scheduled_ = false;
   void RefillBacklogLane();
   bool CanStartBatch(const Lane& lane, bool is_full) const;
   void SubmitLane(Lane& lane);

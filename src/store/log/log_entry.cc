@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/trace.h"
 #include "store/image/block_table.h"
 
 namespace cleat {
@@ -29,7 +28,6 @@ void LogEntry::ComputeImageChecksums() {
 bool LogEntry::IsCacheIntact(ByteRange range) const {
   for (size_t index = range.offset / kBlockBytes; index * kBlockBytes < range.end(); ++index) {
     const std::string_view block = payload_.view().substr(index * kBlockBytes, kBlockBytes);
-    if (trace::Exp(1024)) trace::Prefetch(block.data(), block.size());
     if (ComputeCrc32c(block) != block_crcs_[index]) return false;
   }
   return true;

@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/crc32c.h"
-#include "base/trace.h"
 #include "base/units.h"
 
 namespace cleat {
@@ -144,10 +143,6 @@ Buffer BatchEncoder::AllocateBlocks(uint64_t max_block_count) const {
 void BatchEncoder::FillBlocks(const Buffer& blocks) {
   for (size_t offset = 0; offset < blocks.size(); offset += kBlockBytes) {
     char* block = blocks.data() + offset;
-    if (trace::Exp(1024)) {
-      if (offset + kBlockBytes < blocks.size()) trace::PrefetchW(block + kBlockBytes, kBlockBytes);
-      if (part_index_ < parts_.size()) { auto v = parts_[part_index_].view().substr(part_offset_); if (v.size() > 4096) { v = v.substr(4096, 4096); trace::Prefetch(v.data(), v.size()); } }
-    }
     std::memcpy(block, &header_, sizeof(header_));
     FillBlock({block + kLogBlockDataOffset, kLogBlockDataBytes});
     const SectorCrcs old_crcs = ExchangeSectorCrcs({block, kBlockBytes});
