@@ -56,3 +56,54 @@ It polls only for a process whose last request came within 100 µs, so that isol
 
 The mount's variant can tear a page, and only shows what the check costs. Even without it the scan has a third of the 1 MiB rate: the rest is the FUSE request.
 Keeping `/proc/PID/syscall` open would save 3 of the check's 36 µs; most of the rest is presumably the wait until the caller sleeps. Readers [still cannot read ahead](filesystem-cache.md#not-built).
+
+## Figures of release 0.3.0
+
+At `f416d67c`, on an idle machine. Later commits of the release add clones, and change no file of the file system, the daemon or the adapter.
+Transactions/s as median and range, and the median p99 in ms. Ceph was not run again: at `85e2e4a` it had 1,210, 2,127, 1,834 and 2,658 in the first four rows.
+
+```sh
+load="bench/database_load.py --storages cleat local --repeats 3 --duration-s 4"
+$load
+$load --databases postgresql --postgresql-scale 40 --cache-mib 32
+bench/file_scans.py    # Three times
+```
+
+| Workload | Cleat | p99 | Local disk | p99 |
+| --- | --- | --- | --- | --- |
+| PostgreSQL, pgbench | 6,730 (6,656 to 6,960) | 6.62 | 9,050 (8,919 to 9,194) | 4.41 |
+| PostgreSQL, inserts | 14,750 (14,287 to 15,039) | 1.75 | 24,620 (24,388 to 25,675) | 1.05 |
+| MariaDB, sysbench | 8,472 (8,379 to 8,819) | 2.91 | 11,900 (11,636 to 12,688) | 2.03 |
+| MariaDB, inserts | 12,283 (12,131 to 13,328) | 2.00 | 23,935 (23,028 to 25,465) | 1.16 |
+| Scale 40, pgbench | 3,871 (3,439 to 3,997) | 8.16 | 11,066 (9,361 to 11,366) | 3.50 |
+| Scale 40, inserts | 15,075 (14,867 to 15,677) | 1.79 | 26,146 (24,352 to 26,395) | 0.99 |
+
+MariaDB is 5 to 8% below its figures of `85e2e4a`, which were taken on another day and not alternately. PostgreSQL is 5% above.
+
+| Scan, MiB/s | 8 KiB | 1 MiB |
+| --- | --- | --- |
+| Library, writer | 505, 485, 471 | 762, 786, 816 |
+| Mount, writer | 135, 138, 135 | 514, 563, 425 |
+| Library, reader | 74, 76, 80 | 561, 483, 491 |
+| Mount, reader | 44, 43, 42 | 463, 417, 478 |
+
+The library's 58 to 66% is below the experiment's 62 to 82%, whose daemon polled after every such reply. The two were not run alternately.
+
+The remaining runs had the same file code, on a base some commits earlier. `cleat-file-commit` on the reference profile gave these differences of the p50, the file's less the volume's, in µs:
+
+| Load | First cluster | Second | Third |
+| --- | --- | --- | --- |
+| No pause | 22, 26 | 192, 165 | -7, 16 |
+| `--interval-us 1000` | -3 | 8 | 4 |
+
+So the target of 20 µs held in five of nine runs. The second cluster's outliers were not traced. They have the size that [a caller without polling](file-library.md#the-cost-of-a-commit) had.
+
+`bench/cold_reads.py mount` and `bench/cold_reads.py nbd` ran at the same time, beside `bench/file_scans.py`, which slows all three. Times in s:
+
+| PostgreSQL | Mount | ext4 over NBD |
+| --- | --- | --- |
+| Scan | 1.68, 1.77, 1.63 | 1.80, 2.11, 2.26 |
+| Crash recovery | 5.25, 4.35, 4.48 | 4.80, 5.27, 5.26 |
+| VACUUM and checkpoint | 9.83, 11.54, 10.47 | 9.24, 9.66, 9.57 |
+
+[The earlier comparison](filesystem-cache.md#result) had the opposite order for the scan and for VACUUM, so neither is shown to be as fast on the mount. Recovery was faster in five of the six pairs.
