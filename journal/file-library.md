@@ -63,6 +63,22 @@ The library's runs, here and above, preceded the writer's cache. The other read-
 
 A read-only node needed 10 to 25 s for one check of 500,000 rows under load. That was not profiled.
 
+### Release 0.3.0
+
+PolarDB 15.20.5 ran again at `89ee84c9`, on a busy machine, with the default cluster on tmpfs. pgbench had scale 2 and 8 clients, and each load took 15 s. The five read-only nodes compared the four sums in a loop.
+After each load, all six nodes had equal sums, and the history had grown by pgbench's count. Four clients inserted rows until each promotion. A paused primary was resumed afterwards, and had to fail a commit.
+
+| | `libpfsd` | Mounts with `file-dio://` |
+| --- | --- | --- |
+| Transactions/s: no faults; two chunkservers killed in turn; 3,000 IOPS | 397; 338; 173 | 360; 382; 139 |
+| Checks during the loads, all of which passed | 2,254 | 617 |
+| Storage's part of 20 promotions, half beside a killed and half beside a paused writer | 0.258 to 0.281 s | 0.277 to 0.310 s |
+| Until the new primary accepted connections | 0.44 to 0.69 s | 0.36 to 0.46 s |
+| Acknowledged commits lost | 0 of 12,321 | 0 of 12,594 |
+
+An earlier build passed the same runs, with at most 0.339 s for storage. The other read-only nodes were set up again after each promotion.
+`pg_ctl promote` can return about 25 ms before PolarDB accepts connections.
+
 ### Buffered I/O
 
 PolarDB 17 ran with `file://` on six mounts of a busy machine, with scale 2 and `shared_buffers = 16MB`. The writer's mount started in write-behind, and wrote through once a read-only node had opened its files.

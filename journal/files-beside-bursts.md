@@ -59,7 +59,7 @@ Keeping `/proc/PID/syscall` open would save 3 of the check's 36 µs; most of the
 
 ## Figures of release 0.3.0
 
-At `f416d67c`, on an idle machine. Later commits of the release add clones, and change no file of the file system, the daemon or the adapter.
+At `f416d67c`, on an idle machine. Later commits of the release add clones, and let network threads send urgent frames first. They change no file of the file system, the daemon or the adapter.
 Transactions/s as median and range, and the median p99 in ms. Ceph was not run again: at `85e2e4a` it had 1,210, 2,127, 1,834 and 2,658 in the first four rows.
 
 ```sh
