@@ -63,7 +63,7 @@ class SeedRun {
     const bool has_restored = faults_->restore.IsRunning() || faults_->restore.IsDone();
     // A restored chunk waits for all its members.
     if (faults_->damaged_node == nullptr && !has_restored && !growth_.IsRunning() &&
-        random_.DrawBool()) {
+        random_.DrawBool() && !HasUnconfirmedCopy(cluster_)) {
       RestartServers();
       // M5. After crashes, a chunk needs either its writer or all three members.
       if (workload_->HasLostLastWriter()) {
