@@ -30,5 +30,6 @@ def test_node_that_loses_large_packets_stalls_chunks(loss_percent):
     time.sleep(50)
     waits = [(round(probe.get_longest_wait_s(), 1), chunk["epoch"], chunk["primary"])
              for probe, chunk in zip(probes, cluster.list_chunks())]
+    assert max(waits)[0] < 40, f"expected no permanent stall; got {waits}"
     check_outcome(max(waits)[0] <= 15,
                   f"expected each write within 15 s; got (seconds, epoch, primary) {waits}")
