@@ -19,6 +19,9 @@ and `snapshot delete` removed the guard (K611), which it now refuses.
 **Fix.** Rules X11 and X12. An open of a restored volume also starts the round that finds the guard, so that later opens get a clear error.
 A chunk that the import's own resize adds gets the guard with its first markers, a moment after it can take writes.
 
+**Left.** K612: a list of snapshots now waits for a pending guard, but an independent test (model-run) still saw a repeated import fail once in 1,081 imports.
+The killed import's request had probably not been stored yet when its successor listed the snapshots.
+
 **Cost.** Each snapshot takes one more marker in each chunk, one more etcd transaction, and 16 bytes in each replica's table. A reader that had the volume open before an import now waits for its end.
 
 **Tests.** `SnapshotTest.RecoveredSnapshotKeepsItsSize`, `ImportGuardTest.*`, `test_open_reader_sees_no_partial_import`.
