@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "rpc/heartbeat_methods.h"
+#include "simulation/harness/message_decoding.h"
 #include "store/store_files.h"
 #include "unit/control/restore_fixture.h"
 
@@ -76,6 +78,32 @@ TEST_F(ReplaceDiskTest, StaleCopyIsRefusedAndTheDiskReturnsWithoutCommand) {
   RestartOnDirectory(nodes_[0], stale_copy);
   ASSERT_TRUE(RunReplaceDisk(nodes_[0]).ok());
   ExpectHealthyCluster("new");
+}
+
+// K604, which tests/simulation/open_bugs.txt runs as an expected failure.
+TEST_F(ReplaceDiskTest, DISABLED_DiskThatARestoreHasAdmittedIsNotRefusedLater) {
+  StartWithVolume(3, 3);
+  proto::RestoreRequest backup = BackUp();
+  backup.set_overwrite(true);
+  const auto restart = [&] {
+    RestartOnDirectory(nodes_[0], nodes_[0].machine->GetDrive().TakeDurableSnapshot());
+  };
+  restart();
+  const DriveSnapshot stale_copy = nodes_[0].machine->GetDrive().TakeSnapshot();
+  for (int count = 0; count < 50; ++count) ASSERT_TRUE(WriteToEachChunk("new").ok());
+  simulation_.RunFor(1s);
+  nodes_[0].machine->LosePower();
+  // So node1 keeps the log position that it has seen, until the new leader has asked for it.
+  simulation_.GetNetwork().SetFilter([](const auto&, const NetworkPort& to, const Message& sent) {
+    const auto response = MatchResponse(sent, kHeartbeat);
+    return to.machine == "node1" && response ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  ASSERT_TRUE(Restore(backup).ok());
+  RestartOnDirectory(nodes_[0], stale_copy);
+  simulation_.GetNetwork().SetFilter(nullptr);
+  ASSERT_EQ(DescribeNode("node0").state(), "up");
+  restart();
+  EXPECT_FALSE(IsRefused(nodes_[0])) << "the admitted disk was refused";
 }
 
 TEST_F(ReplaceDiskTest, StaleCopyWithoutLogIsRefused) {
