@@ -135,5 +135,5 @@ def test_usage():
     assert "subcommand is required" in get_error("dev")
     assert "--dir is required" in get_error("dev", "up")
     assert "unknown command 'volumes': expected one of bench," in get_error("volumes", "list")
-    assert "unknown command 'ls': expected one of create," in get_error("volume", "ls")
+    assert "unknown command 'ls': expected one of clone," in get_error("volume", "ls")
     assert "--timeout: a timeout must be above 0" in get_error("status", "--timeout", "0")
