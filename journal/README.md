@@ -150,7 +150,8 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 
 | Entry | Subject |
 | --- | --- |
-| [figures-of-0.3.0](figures-of-0.3.0.md) | The runs behind the manual's latencies, beside release 0.2.0 |
+| [release-0.3.0-runs](release-0.3.0-runs.md) | The runs behind the manual's figures, and each missed target |
+| [figures-of-0.3.0](figures-of-0.3.0.md) | Earlier builds of 0.3.0, beside release 0.2.0 |
 | [performance-runs](performance-runs.md) | The runs behind the manual of 0.2.0 |
 | [figures-of-0.2.0](figures-of-0.2.0.md) | Further figures of release 0.2.0 |
 | [release-figures](release-figures.md) | The figures of release 0.1.0, beside Ceph and Vitastor |

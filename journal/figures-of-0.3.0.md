@@ -1,6 +1,6 @@
-# Figures for release 0.3.0
+# Earlier builds of 0.3.0 beside 0.2.0
 
-These are the runs behind [Performance](../docs/performance.md). `final` is commit 3d2d2050 before its last rebase, `new` is commit 11f975da, and `old` is release 0.2.0 (c0b4e74). Each command ran once, and no run is omitted.
+[The release's own runs](release-0.3.0-runs.md) are later. `final` is commit 3d2d2050 before its last rebase, `new` is commit 11f975da, and `old` is release 0.2.0 (c0b4e74). Each command ran once, and no run is omitted.
 The machine was an otherwise idle VM with 32 AMD EPYC vCPUs, Linux 6.18, and ext4 without a journal on one virtual disk.
 
 `cleat-load` of 11f975da did not start with the library of 0.2.0, which lacks the file API. So it was built with the three `#pragma weak` lines that
@@ -12,7 +12,7 @@ The rebase added three commits, none to the data path. Later commits were not me
 
 - T2, T3 and T20 are missed. 0.2.0 did not run again at 24,000 writes/s.
 - On the disk, both builds were far slower than in the earlier series, although 0.2.0 is the same code. [This disk stalls by itself](bulk-beside-commits.md), but no bare writer ran beside these runs.
-- There, two runs of `final` have a median interval p99 of 5 to 6 ms, against at most 2.4 for 0.2.0. That was not traced, so a regression is not excluded.
+- There, two runs of `final` have a median interval p99 of 5 to 6 ms, against at most 2.4 for 0.2.0. [A later trace](disk-stalls.md) found no regression.
 
 ```text
 $compare --rates 6000
