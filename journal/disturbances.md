@@ -1,6 +1,6 @@
 # Commits during disturbances
 
-Which of T11, T12, T19, T22 and T23 hold, and why the others do not. The build is a73e6369 with [a run-queue rule](slow-nodes.md#the-wait-for-a-core) that was removed afterwards and that matters for the row `cpu`, on an idle VM of 32 cores, in the reference profile.
+Which of T11, T12, T19, T22 and T23 hold, and why the others do not. [The release's figures](#release-030) come last. For the first two sections, the build is a73e6369 with [a run-queue rule](slow-nodes.md#the-wait-for-a-core) that was removed afterwards and that matters for the row `cpu`, on an idle VM of 32 cores, in the reference profile.
 Each row is **one short run**, and none is omitted. Latencies are in ms.
 
 ## The database mix (T11)
@@ -49,3 +49,67 @@ The queue alone delays a write by 24 ms here, so this measure cannot show a hand
 writes in flight, and its successor then recovers on a saturated thread.
 
 With `--workload t6` the peak was 48,872 writes/s. With `--workload t1 --rate 120000`, 2.5 times as much, 29,934 completed: **61%, against T22's 95%**. No epoch changed. Whether the generator, the client's queue or the servers lose the rest is not known.
+
+## Release 0.3.0
+
+Commit 3a1152c5, on an idle VM of 32 cores, with the commands above and **one run each**. None is omitted. The 30 s that a published tail should have did not fit, nor did repetitions.
+
+| Disturbance | N | p99 | p99.9 | Maximum | Worst volume's p99 | Longest stall | Read p99 | Usual p99 after, s | Handovers |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `none` | 4 | **2.2** | 6.1 | 15 | 4.7 | 24 | 1.3 | | 0 |
+| `disk-2ms` | 5 | 0.86 | 1.4 | 2.3 | 1.3 | 11 | 0.49 | 0 | 45 |
+| `disk-200ms` | 5 | **1.16** | 4.2 | 9.8 | 2.4 | 20 | 0.61 | 1.0 | 45 |
+| `network-50ms` | 5 | 0.94 | 2.7 | 12 | 1.4 | 14 | 0.52 | 2.75 | 45 |
+| `loss` | 5 | 0.89 | 6.5 | 14 | 3.7 | 15 | 0.75 | 5.25 | 45 |
+| `cpu` | 5 | 0.84 | 1.3 | 4.4 | 0.96 | 10 | 0.49 | 4.5 | 45 |
+| `rebuild`, `--working-set-mib 6144` | 4 | **2.4** | 6.0 | 11 | 3.8 | 35 | 2.2 | Never | 96 |
+| `rejoin`, which took 0.63 s | 4 | 0.79 | 1.2 | 2.6 | 0.89 | 10 | 0.42 | 0 | 0 |
+| `added_node` | 10 | 0.74 | 1.0 | 1.6 | 0.86 | 12 | 0.41 | 0 | 0 |
+| `rolling_restart`, which took 7.2 s | 10 | 0.83 | 1.5 | 6.6 | 0.91 | 17 | 0.82 | 0 | 593 |
+| `flood` | 4 | **6.0** | 10 | 15 | 7.6 | 43 | 4.8 | Never | 0 |
+| `read_flood` | 4 | **1.7** | 6.8 | 13 | 5.8 | 29 | 1.9 | 0.5 | 0 |
+
+The row `none` was the first run after the VM's start and the build, and its cause was not traced. So the 1.16 ms of `disk-200ms`, whose primaries had all moved, is within the spread of single runs.
+No handover had happened by the end of `added_node`, so that row does not cover the balancing that follows. The shared core had 3.2 ms before [the rule for late timers](slow-nodes.md#late-timers-and-the-busiest-node-k410), in one run with the same warm-up.
+
+| Peak load | Writes/s | p99 | p99.9 | Worst volume's p99 | Longest stall | Target |
+| --- | --- | --- | --- | --- | --- | --- |
+| `none` | 50,347 | 17 | 21 | 18 | 25 | |
+| `kill` | 54,248 | 15 | 23 | 16 | **34** | 30 |
+| `pause` | 48,469 | 15 | 190 | 15 | 206 | 250 |
+| `stop` | 50,444 | 15 | 20 | 16 | **66** | 3 |
+
+By the code, a write that meets a handover waits for the drain, then for a recovery on saturated threads, and then in the successor's queue. That was not traced, and no other design was tried.
+
+### The rebuild (T11, T23)
+
+It restored 2,170 MiB in 5.8 s, or 372 MiB/s. A profile (`perf record -F 10000 -g`, on a busy machine) showed the checksum of a whole step of 2 MiB holding the shard's thread for up to 0.8 ms, on the source
+and on the target. The commit "Checksum the steps of a copy in slices" split it, and "Remove the sliced checksums of a copy" took that back, because no alternating runs were made. These single runs had the change, unless stated:
+
+| Variant | Commit p99 | Seconds for about 2,170 MiB | The host |
+| --- | --- | --- | --- |
+| Without the change; with it | 4.9; 2.5 | 4.3; 3.4 | Took much CPU time |
+| `--network-threads 0` | 1.4 | 2.9 | Quiet |
+| Steps of 512 KiB | 2.5 | 3.0 | Quiet, but the p99 was already 1 to 3.7 before the rebuild |
+| `--copy-rate 64MiB` | 7.3 | 19.5 | Took much CPU time |
+
+The next steps are to time the sliced checksums properly, and to find why network threads make it worse.
+
+### Floods
+
+Beside the write flood on nine chunkservers, the host was 15% idle in a profile, and in the release's run the generator's own lateness was 1.6 ms at the p99. On three chunkservers, an earlier build had 5.1 ms, and 2.0 ms with `--network-threads 0`, in one run each.
+The flood's rate was not recorded. Encoding a bulk batch holds a network thread for up to 2.4 ms, but foreground connections start from another of those threads, so that is no proven cause. The read flood was not traced.
+
+### Overload (T22)
+
+With `--working-set-mib 4096`, the release's peak was 50,148 writes/s. Its run at 160,000/s completed, but **its rate was lost**, because a filter on the output kept only the status warnings. Those said that
+at least three copies to one node were losing ground. So a replica fell behind and copied blocks under overload, which takes capacity from writes. No epoch changed. An earlier build had these rates, in one run each, while the host took some CPU time:
+
+| Working set | Peak | Offered 150,000/s | Share |
+| --- | --- | --- | --- |
+| 1 GiB, under `perf` | 46,881 | 26,761 | 57% |
+| 4 GiB | 53,146 | 35,765 | 67% |
+| 4 GiB, with a target queue delay of 8 ms instead of 50 | 53,146 | 40,772 | 77% |
+
+The target is 95%. Half of the host was idle in the first row. In one run on a busy machine, an overloaded write spent about 40 ms in its server, against 8 ms in the closed loop, and no replica copied more than a few MiB.
+The shorter target was not adopted: it has one run, and it would change the window of every backlog.
