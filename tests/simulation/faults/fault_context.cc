@@ -118,8 +118,13 @@ void FaultContext::RestartNode(Node& node) {
   const bool has_lost_file =
       code == StatusCode::kNotFound || (code == StatusCode::kCorruptData && has_truncated_file);
   const bool is_damaged = &node == damaged_node || damage_limit == DamageLimit::kAllNodes;
+  // Without its log and its identity, the directory could be anyone's. The operator empties it.
+  const bool is_unidentified =
+      is_damaged && has_truncated_file &&
+      node.fatal_error.message().find("has no identity file") != std::string::npos;
+  if (is_unidentified) node.ReplaceDisk();
   const bool is_expected =
-      node.fatal_error.ok() || (has_lost_file && is_damaged) ||
+      node.fatal_error.ok() || is_unidentified || (has_lost_file && is_damaged) ||
       (code == StatusCode::kNoSpace && volume.may_run_out_of_space) ||
       (code == StatusCode::kIoError && (has_failed_drive || (has_failed_reads && !node.is_ready)));
   if (!is_expected) {

@@ -223,7 +223,10 @@ Task<Status> AbandonLostMembers(FaultContext& context, std::string volume_name) 
   CLEAT_CO_ASSIGN_OR_RETURN(const auto plan, co_await administrator.Call(kForceRecovery, request));
   request.set_volume_id(plan.volume_id());
   for (const auto& chunk : plan.chunks()) {
-    if (!chunk.second_source().empty()) request.add_chunk_indexes(chunk.index());
+    if (chunk.second_source().empty()) continue;
+    request.add_chunk_indexes(chunk.index());
+    // The checks accept no loss for this.
+    if (!chunk.blocking_node().empty()) request.add_discarded_nodes(chunk.blocking_node());
   }
   if (volume_name == context.volume.name) ++context.volume.writer_count;  // It fences like one.
   context.volume.may_lose_snapshots |= volume_name == context.volume.name;
