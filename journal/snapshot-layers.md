@@ -68,10 +68,13 @@ a second, at 6,000 writes/s.
 **The goal of 20% is missed.** The cause was not isolated. The 20 chunks of a volume freeze and merge in a burst, each with
 file creations, unlinks, extent allocations and several syncs, and only the data's reads, writes and syncs wait for the disk scheduler.
 
+No change was made for either goal, and neither was measured again on an idle machine for release 0.3.0. `bench/snapshots.py` measures the first on a whole cluster.
+
 ## Checks
 
 `snapshot_property_test.cc` compares three stores with a model, under crashes, power losses, full disks and copies whose every step may
-have another source. 800 seeds passed. `cleat-simulator --faults snapshots` covers the whole cluster.
+have another source. 800 seeds passed. `cleat-simulator --faults snapshots` covers the whole cluster. At commit bde02366, PostgreSQL recovered from each of 50 snapshots
+in one run of `test_postgresql_recovers_from_exports` with `CLEAT_SNAPSHOT_COUNT=50`.
 
 ## Limits
 
