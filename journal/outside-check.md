@@ -423,3 +423,18 @@ row fits the former, but twelve passes also occur by chance about one time in si
 On commit `ea68f3d`, the long form, the power-loss form and 20 short checks ran beside the test suite, at a load average of about 170 on 32 cores.
 No answer was wrong. The first two, and 2 of the 10 short checks under `nice -n 10`, exceeded the stall bound, with waits of up to 27 s. The 10 without `nice` passed.
 Writes waited for 5 s even between the faults, so the lack of CPU time is the likely cause. The stalls were not traced.
+
+## Release 0.3.0
+
+On commit `3a1152c5`, both forms ran beside the test suite, at a load average of 60 to 220 on 32 cores.
+
+The power-loss form passed: 19 scenarios, 135,000 acknowledged writes, and a longest stall of 5.5 s. An earlier run on `3377a1e7`, at a load of 290, did not become healthy within 120 s. Its nodes reported stalled disks.
+
+The long form (`--duration 1800 --seed 1`) **failed**, and was not repeated. In 180 scenarios, with 4.4 million acknowledged writes and 5.4 million reads, it found no lost, stale or torn data. It had two violations:
+
+| Violation | Trace |
+| --- | --- |
+| One chunk stalled for 35.7 s in `mix_random_faults` | A member of that chunk was replaced 4.5 s into the scenario. One node was then cut off and another killed. The controller granted nothing until the first returned, and the chunk served 0.9 s later. The scenario computes its outages from the members at its start, so it probably missed a lost quorum. The logs do not list the members, so this is not proven |
+| The file library's writer had a read answered 4 ms after its site was isolated | The answer was current. The writer serves cached reads under its lease of 250 ms, but the check records only `stat` and the page cache as `leased_read`. That this read came from the cache is inferred |
+
+Neither part of the check has been changed yet. `RandomFaults` should follow changes of the members, and a file writer's reads should be leased ones. A run of 900 s on `3377a1e7` passed.

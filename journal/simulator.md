@@ -138,3 +138,17 @@ crashes first. The other two came after that fix, and were not examined.
 
 On 075d203, which has that fix for 92131, all of seeds 1 to 100,000 passed in one run: 351 s on 20 cores. 4,184 of them wrote an
 overflow file, 1,122 forced a recovery, 134 cancelled a write, and 2 had a drive emptied as above.
+
+## Release 0.3.0
+
+Seeds 16,001 to 100,000 and 1 to 12,000 ran on `3a1152c5`, with the correction for seed 2253. Seeds 1 to 20,000 also ran on the code of `3be0a7d6`. Five failed, none with a loss or a wrong answer:
+
+| Seed | Cause | Result |
+| --- | --- | --- |
+| 2253 | A copied directory crashed 0.5 s after its catch-up, before its mark was cleared. The check then stopped the third member, which M5 needs | The check is skipped beside such a mark |
+| 31409 | [K604](bugs/k604-admitted-disk-refused-later.md) | Open |
+| 82257, 89022 | After a restore, a merge was refused because another node retained a replica. The simulated operator did not name that node | It does now, and both pass |
+| 94574 | A directory lost both its log and its identity, so the node exited and asked to empty it | The simulated operator does so now |
+
+The default seeds cover slow nodes and handovers: of 500, 50 found a slow node and 350 had a direct handover. About 15,000 seeds with snapshots, on several commits, found
+[K601](bugs/k601-truncated-summary-unnoticed.md), [K602](bugs/k602-forced-recovery-deletes-smaller-snapshots.md) and [K603](bugs/k603-restore-revives-lost-snapshot.md).
