@@ -435,6 +435,6 @@ The long form (`--duration 1800 --seed 1`) **failed**, and was not repeated. In 
 | Violation | Trace |
 | --- | --- |
 | One chunk stalled for 35.7 s in `mix_random_faults` | A member of that chunk was replaced 4.5 s into the scenario. One node was then cut off and another killed. The controller granted nothing until the first returned, and the chunk served 0.9 s later. The scenario computes its outages from the members at its start, so it probably missed a lost quorum. The logs do not list the members, so this is not proven |
-| The file library's writer had a read answered 4 ms after its site was isolated | The answer was current. The writer serves cached reads under its lease of 250 ms, but the check records only `stat` and the page cache as `leased_read`. That this read came from the cache is inferred |
+| The file library's writer had a read answered 4 ms after its site was isolated | The answer was current. The writer serves cached reads under its lease of 250 ms, but the check recorded only `stat` and the page cache as `leased_read`. That this read came from the cache is inferred |
 
-Neither part of the check has been changed yet. `RandomFaults` should follow changes of the members, and a file writer's reads should be leased ones. A run of 900 s on `3377a1e7` passed.
+A file writer's reads are now recorded as leased ones. `RandomFaults` still has to follow changes of the members. A run of 900 s on `3377a1e7` passed.

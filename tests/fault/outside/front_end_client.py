@@ -381,7 +381,10 @@ class Workload:
             result = f"{length} {STATUS_OK} {length}:{source}"
         except (OSError, nbd.Error) as error:
             result = f"{PAGE_BYTES} {self._handle_error(error)}"
-        self._record_event("read", start_us, get_time_us(), offset, result)
+        # The writer of a file system answers from its cache, under its lease.
+        is_leased = self._arguments.writer and not isinstance(self._front_end, NbdFrontEnd)
+        self._record_event("leased_read" if is_leased else "read", start_us, get_time_us(), offset,
+                           result)
 
     def _read_file_size(self, front_end: FileFrontEnd) -> None:
         start_us = get_time_us()
