@@ -13,3 +13,36 @@ With the [fix of K490](fleet-stall.md) and the later barriers, 120 machines comp
 The steady p50 was 89 ms, and the p99 271 s: a few clients never drained their backlog. No request failed, no read was wrong, no lease was lost, and the histories' longest stall was 2.3 s.
 
 The floor of that run is void. I left 25 s for creating the volumes, and some relays started late. That also delayed the load by up to 33 s.
+
+The primaries released 1,366 epochs because their disks made no progress. A write took about 7 packets.
+
+## The release
+
+Both runs used commit 3a1152c5 on 120 other machines, each on a new cluster. Cells are the p50 / p99 / p99.9 / maximum in ms.
+
+| Writes/s a machine | Roofline, 20 s | Steady phase | Completed writes/s | The histories' longest stall |
+| --- | --- | --- | --- | --- |
+| 1,500, for 60 s | 12 / 311 / 17,300 / 24,800 | 21 / 329 / 21,300 / 51,300 | 179,709 | 0.85 s |
+| 1,250, for 300 s and the faults | 9 / 104 / 433 / 2,150 | 15 / 159 / 3,980 / 49,800 | 149,978 | 1.73 s |
+
+- At 1,500, two machines started 23 s late, which inflates that roofline. Six clients had a p99 over 10 s, so I did not count the rate as held. 2,000 was not repeated on this commit.
+- At 1,250, seven clients had a p99 over 1 s. I did not trace the write of 49.8 s. It fits the backlog behind a slow machine that [the logs of thirty](fleet-stall.md#options) showed.
+- No primary released an epoch in the 20 s after the leader was killed. In the whole run, 3,479 of 15,600 chunks changed their epoch, and the benchmark does not count that by phase.
+
+| Median at 1,250, in cores | Tunnel | Shard | Network thread | Disk workers | Other kernel workers | Client | Generator | Steal time |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| | 0.90 | 0.29 | 0.18 | 0.23 | 0.16 | 0.10 | 0.07 | 0.21 |
+
+CPU time hardly falls with the rate: 2.08 cores at 1,700 writes/s, 2.00 at 1,500 and 1.85 at 1,250. A machine sent 8.7 packets for each write at 1,250, with reads, pings and the history clients.
+So the sizing in the manual, which scales this CPU time linearly, is probably too high.
+
+## What was tried
+
+| Design | Result |
+| --- | --- |
+| [Fewer wake-ups, and no network thread](fleet-cpu.md#packets-and-wake-ups) | 0.1 to 0.2 cores less, and no higher peak |
+| [Later barriers](fleet-stall.md#packets) | 3% fewer packets; adopted |
+| [Later probes for checkpoint limits](fleet-stall.md#packets) | No gain |
+| [Higher target latencies, and so larger windows](fleet-stall.md#options) | Longer queues everywhere |
+
+Not tried: fewer peers, a share of a slow backup that follows each chunk's demand, and moving replicas off a machine as soon as it cannot keep up.
