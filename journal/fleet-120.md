@@ -46,3 +46,17 @@ So the sizing in the manual, which scales this CPU time linearly, is probably to
 | [Higher target latencies, and so larger windows](fleet-stall.md#options) | Longer queues everywhere |
 
 Not tried: fewer peers, a share of a slow backup that follows each chunk's demand, and moving replicas off a machine as soon as it cannot keep up.
+
+## The control plane on one machine (K570)
+
+`bench/storms.py --storms kill-controller restart-clients`, once each. The runs of 200 had `--client-processes 8`. Other checks ran beside the runs of 600, at a load average of 60 before they began.
+
+| Servers | Creation | Cold start | First opening | The leader is killed | Second opening |
+| --- | --- | --- | --- | --- | --- |
+| 600, 3a1152c5 | No answer in 60 s | | | | |
+| 600, 3a1152c5 | 53 s | 16 s | 301 requests failed | | |
+| 200, 3a1152c5 | 7.3 s | 3.9 s | 35 s, 10,784 epochs | 2.0 s stall, 667 epochs, no lost lease | 5 requests failed |
+| 200, 0.2.0 with the new clients | 7.5 s | 4.2 s | 27 s, 34,511 epochs | 2.8 s stall, 405 epochs, no lost lease | 38 s, 30,247 epochs |
+
+Servers of 0.2.0 have the failovers too, so those are no regression of the servers. The failed requests may be one. The first of each run was a timeout of 30 s through a relay.
+The benchmark prints only the first, and counts wrong reads with them. Neither those nor the unanswered creation were traced. The leader used 7% of a core for 600 idle servers.
