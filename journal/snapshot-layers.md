@@ -68,7 +68,18 @@ a second, at 6,000 writes/s.
 **The goal of 20% is missed.** The cause was not isolated. The 20 chunks of a volume freeze and merge in a burst, each with
 file creations, unlinks, extent allocations and several syncs, and only the data's reads, writes and syncs wait for the disk scheduler.
 
-No change was made for either goal, and neither was measured again on an idle machine for release 0.3.0. `bench/snapshots.py` measures the first on a whole cluster.
+## Release 0.3.0
+
+No change was made for either goal. `bench/snapshots.py --duration-s 11 --repeats 1 --volume-counts 0 20` ran three times at 3a1152c5, on a whole cluster on an idle machine.
+The runs are short, and the one without snapshots always came first.
+
+| Commit p99, ms | No snapshots | 20 volumes, every 10 s |
+| --- | --- | --- |
+| Reference, 6,000 writes/s | 1.14, 0.78, 1.00 | 1.00, 0.76, 1.18 |
+| Disk, 2,000 writes/s | 1.47, 1.47, 2.59 | 1.64, 2.08, 2.67 |
+
+The reference profile meets the goal in each pair. The disk rose by 12, 41 and 3%, so one pair misses it. That fits the file system's work as the cause, which tmpfs makes cheap.
+Reads behind 256 snapshots were not measured again.
 
 ## Checks
 
