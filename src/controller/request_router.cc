@@ -5,6 +5,7 @@
 #include "controller/nodes/registration_service.h"
 #include "controller/nodes/startup_relay_service.h"
 #include "controller/restore/forced_recovery.h"
+#include "controller/volumes/routing_service.h"
 #include "controller/volumes/volume_service.h"
 #include "rpc/admin_methods.h"
 #include "rpc/heartbeat_methods.h"
