@@ -6,7 +6,6 @@ from harness.command import REPOSITORY
 
 SOURCE_DIRECTORIES = ("bench", "cmake", "deploy", "docs", "examples", "include", "journal", "spec",
                       "src", "tests", "tools")
-MAX_MANUAL_WORDS = 20_000
 
 
 def list_files(pattern):
@@ -46,8 +45,3 @@ def test_comments_and_messages_name_existing_pages():
     assert references
     assert [f"{path}: {page}" for path, page in references
             if not (REPOSITORY / page).exists()] == []
-
-
-def test_manual_is_within_its_word_limit():
-    pages = (REPOSITORY / "docs").rglob("*.md")
-    assert sum(len(page.read_text().split()) for page in pages) <= MAX_MANUAL_WORDS

@@ -1,0 +1,40 @@
+"""A mount(8) that was interrupted must not mount later."""
+
+import os
+import time
+
+from harness.command import CLEAT
+from testbed.cluster import get_group_id, start_cluster
+from testbed.mount_commands import install_mount_helper, list_mount_entries, mount_volume
+from testbed.mounts import create_file_system, write_and_sync
+from testbed.network import filter_packets
+from testbed.outcome import IS_CONTROL, check_outcome
+
+
+def test_cancelled_mount_fences_no_later_writer():
+    """K669: a host's link is down, so `timeout` ends its mount command after 3 s, with SIGTERM to
+    the whole process group. Another host then becomes the writer, and the first link returns.
+
+    Trigger: the command is `mount -t cleat`. Control: it is `cleat mount`."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    install_mount_helper(cluster)
+    (first := cluster.root / "first").mkdir()
+    command = ([CLEAT, "mount", "db", first] if IS_CONTROL else
+               ["mount", "--no-mtab", "-t", "cleat", "-o", f"config={cluster.config}", "db", first])
+    with filter_packets("link", f"meta skgid {get_group_id('writer')}"):
+        status = cluster.spawn_process("timeout", "3", *command,
+                                       group=get_group_id("writer")).wait(30)
+        assert status == 124 and not list_mount_entries(first), status
+        second, _ = mount_volume(cluster, "db")
+        write_and_sync(second / "log", b"first commit")
+
+    time.sleep(10)
+    try:
+        write_and_sync(second / "log", b"second commit")
+        commit = "ok"
+    except OSError as error:
+        commit = os.strerror(error.errno)
+    check_outcome(commit == "ok" and not list_mount_entries(first),
+                  f"""expected a commit of the second host, and no mount on the first; got {commit}
+                  and the mounts {list_mount_entries(first)}""")

@@ -1,0 +1,128 @@
+"""Mounts on Debian 12's default kernel, Linux 6.1, in a guest. The cluster runs on the host."""
+
+import errno
+import os
+import shutil
+import tempfile
+
+import pytest
+
+from testbed.cluster import start_cluster
+from testbed.mounts import create_file_system
+from testbed.outcome import IS_CONTROL, check_outcome
+from testbed.stable_guest import fetch_kernel, run_in_guest
+from testbed.units import MIB
+
+# The sandbox has no network, so the import downloads the kernel.
+fetch_kernel()
+
+SCRIPT_HEADER = """export CLEAT_CONFIG={config}
+wait_until_ready() {{ until grep -qs ' info ready' "$1"; do sleep 0.05; done; }}
+start_mount() {{
+  mkdir -p /run/$1
+  cleat mount db /run/$1 $2 2> /run/$1.log &
+  wait_until_ready /run/$1.log
+}}
+report() {{ echo "result:" "$@"; }}
+"""
+# The first process of the container is a shell, as in test_killed_container_exits. The hang needs
+# the I/O thread to exit last, which happens after about one kill in ten without SCHED_IDLE.
+CONTAINER_SCRIPT = """mkdir /run/data
+for round in $(seq 5); do
+  : > /run/log
+  unshare --pid --fork --kill-child unshare --mount-proc --propagation=slave \\
+    sh -c '"$@" & wait' sh cleat mount db /run/data {flags} 2> /run/log &
+  launcher_pid=$!
+  wait_until_ready /run/log
+  init_pid=$(pgrep --parent $launcher_pid)
+  mount_pid=$(pgrep --parent $init_pid)
+  io_thread=$(dirname $(grep -lx cleat-client /proc/$mount_pid/task/*/comm))
+  chrt --idle --pid 0 ${{io_thread##*/}}
+  kill -KILL $init_pid
+  for _ in $(seq 100); do test -d /proc/$init_pid && sleep 0.2; done
+  if test -d /proc/$init_pid; then
+    cat /proc/$mount_pid/task/*/stack
+    sync &
+    sleep 10
+    report "container $round has not exited after 20 s;" \\
+      "its mount waits in $(grep -ho 'fuse_send_destroy' /proc/$mount_pid/task/*/stack);" \\
+      "sync(1) $(test -d /proc/$! && echo 'has not returned after 10 s' || echo 'has returned')"
+    exit
+  fi
+done
+report exited
+"""
+
+
+def run_script(script):
+    """Return the text of each call of the script's function `report`."""
+    cluster = start_cluster("--plaintext", "--controllers", 1)
+    create_file_system(cluster)
+    config = shutil.copy(cluster.config, tempfile.gettempdir())  # The guest has its own /dev.
+    output = run_in_guest(SCRIPT_HEADER.format(config=config) + script)
+    return [line.partition("result: ")[2] for line in output.splitlines() if "result: " in line]
+
+
+def make_transfer_command(path, access, operation, method, count, length=4096):
+    """The command reports the results of `count` io_uring calls with O_DIRECT."""
+    flags, prefix = (access | os.O_DIRECT, "") if IS_CONTROL else (access, "set-direct ")
+    return (f"report $(transfer_at_position {path} {flags} {operation} {length} "
+            f"{prefix}{f'{method} ' * count} | tail -n {count} | tr ' ' :)\n")
+
+
+def parse_transfers(result):
+    """Return the return value of each call, with the first byte of its buffer."""
+    return [tuple(map(int, pair.split(":"))) for pair in result.split()]
+
+
+@pytest.mark.parametrize("mount_name", ["writer", "reader"])
+def test_io_uring_repeats_short_read_on_stable_kernel(mount_name):
+    """K720: io_uring reads 4 KiB at the explicit offset 0 of a file of 10 bytes.
+
+    Trigger: fcntl(2) sets O_DIRECT. Control: open(2) sets it."""
+    [result] = run_script(
+        "start_mount writer; start_mount reader --read-only\n"
+        "printf 0123456789 > /run/writer/table\n"
+        + make_transfer_command(f"/run/{mount_name}/table", os.O_RDONLY, "read", "rewind", 1))
+    [(length, _)] = parse_transfers(result)
+    check_outcome(length in (10, -errno.EINVAL), f"expected 10 bytes or EINVAL; got {length}")
+
+
+def test_io_uring_overwrites_at_position_on_stable_kernel():
+    """K720: io_uring writes three blocks at the file position, each after the previous has
+    completed.
+
+    Trigger: fcntl(2) sets O_DIRECT. Control: open(2) sets it."""
+    transfers, contents = run_script(
+        "start_mount writer\n"
+        + make_transfer_command("/run/writer/log", os.O_WRONLY | os.O_CREAT, "write", "position", 3)
+        + "report blocks $(od -An -v -tu1 -w4096 /run/writer/log | awk '{print $1}')\n")
+    acknowledged = [value for length, value in parse_transfers(transfers) if length == 4096]
+    stored = [int(value) for value in contents.split()[1:]]
+    check_outcome(stored == acknowledged,
+                  f"expected the acknowledged blocks {acknowledged}; the file has {stored}")
+
+
+def test_io_uring_confirms_unwritten_bytes_on_stable_kernel():
+    """K720: io_uring writes 3 MiB at the explicit offset 0 of a new file, with 1.5 MiB of free
+    space.
+
+    Trigger: fcntl(2) sets O_DIRECT. Control: open(2) sets it."""
+    transfers, size = run_script(
+        "start_mount writer\n"
+        "free_bytes=$(( $(stat --file-system --format '%a * %S' /run/writer) ))\n"
+        f"fallocate --length $(( free_bytes - {3 * MIB // 2} )) /run/writer/filler\n"
+        + make_transfer_command("/run/writer/table", os.O_WRONLY | os.O_CREAT | os.O_DSYNC,
+                                "write", "rewind", 1, 3 * MIB)
+        + "report $(stat --format %s /run/writer/table)\n")
+    [(length, _)] = parse_transfers(transfers)
+    check_outcome(length <= int(size), "expected ENOSPC or a short count; the write returned "
+                  f"{length}, and the file has {size} bytes")
+
+
+def test_killed_container_blocks_sync_on_stable_kernel():
+    """K731: up to five containers, each with an idle mount, get SIGKILL.
+
+    Trigger: the mount is root's writer, and so has the type fuseblk. Control: it is read-only."""
+    [result] = run_script(CONTAINER_SCRIPT.format(flags="--read-only" if IS_CONTROL else ""))
+    check_outcome(result == "exited", f"expected every container to exit; {result}")

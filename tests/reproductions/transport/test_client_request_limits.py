@@ -1,0 +1,84 @@
+"""What the holder of one volume's credential can do to the users of other volumes."""
+
+import contextlib
+import struct
+import time
+
+from testbed.client import Volume
+from testbed.cluster import start_cluster
+from testbed.outcome import IS_CONTROL, check_outcome, log_step
+from testbed.processes import start_thread
+from testbed.rpc_client import RpcConnection, encode_field, issue_credential
+from testbed.timing import measure_call
+
+REPORT_USE_METHOD = 75
+CHARGE_METHOD = 6
+NOT_LEADER_STATUS = 15
+STALL_BOUND_S = 15
+
+
+def measure_longest_write(volume, duration_s):
+    """Return the longest latency and the last status of the writes within `duration_s`."""
+    longest_s, status, deadline = 0, "ok", time.monotonic() + duration_s
+    while status == "ok" and time.monotonic() < deadline:
+        status, latency_s = measure_call(volume.write_range, 0, b"page")
+        longest_s = max(longest_s, latency_s)
+        time.sleep(0.05)
+    return longest_s, status
+
+
+def test_close_report_does_not_stall_other_volumes():
+    """K750: trigger: the writer's credential of `tenant` sends each leader one close report of 65
+    KB, in which 1,025 runs of chunk 0 precede 20,000 empty entries. Control: the runs have no
+    gaps."""
+    cluster = start_cluster()
+    cluster.create_volume()
+    cluster.create_volume("tenant")
+    cluster.wait_until_healthy()
+    bundle = issue_credential(cluster, "writer", "tenant")
+    volume = Volume(is_writer=True, timeout_s=40)
+    step = 1 if IS_CONTROL else 2
+    runs = b"".join(struct.pack("<3Q", seq, seq, 1 << 62) for seq in range(1, 1025 * step, step))
+    report = (encode_field(1, cluster.wait_for_field("volume_id", "volume", "info", "tenant"))
+              + encode_field(3, 1) + encode_field(6, encode_field(4, runs))
+              + encode_field(6, b"") * 20000)
+
+    def send_report(name, port):
+        connection = RpcConnection(bundle, port, timeout_s=3)
+        with contextlib.suppress(TimeoutError):
+            while connection.call_method(REPORT_USE_METHOD, report)[0] == NOT_LEADER_STATUS:
+                time.sleep(0.1)
+        log_step(f"{name} has accepted the report of {len(report)} bytes")
+
+    for name in cluster.list_names("controller"):
+        start_thread(send_report, name, cluster.get_port(name))
+    longest_s, status = measure_longest_write(volume, 40)
+    check_outcome(longest_s < STALL_BOUND_S, f"""expected each write of the volume db within
+                  {STALL_BOUND_S} s; the longest took {longest_s:.1f} s, and the last gave
+                  {status[:200]}""")
+
+
+def test_revoked_reader_does_not_stall_writer():
+    """K751: trigger: a reader's credential charges 10 minutes to the volume's IOPS limit in one
+    request, and is then revoked. Control: it charges 10 ms."""
+    iops_limit = 10000
+    cluster = start_cluster("--controllers", "1")
+    cluster.create_volume()
+    cluster.run("volume", "limit", "db", "--iops", iops_limit)
+    cluster.wait_until_healthy()
+    bundle = issue_credential(cluster, "reader", "db")
+    volume = Volume(is_writer=True, timeout_s=40)
+    measure_longest_write(volume, 2)
+    connection = RpcConnection(bundle, cluster.get_port(cluster.get_primary()), thread_index=1)
+    cost_ns = 10**7 if IS_CONTROL else 600 * 10**9
+    status_code, body, _ = connection.call_method(
+        CHARGE_METHOD, struct.pack("<5Q", cluster.get_volume_id(), cost_ns, 0, iops_limit, 0))
+    assert status_code == 0, body
+    cluster.run("credentials", "revoke", bundle)
+    longest_s, status, deadline = 0, "ok", time.monotonic() + 10
+    while status == "ok" and time.monotonic() < deadline:
+        status, latency_s = measure_call(volume.write_range, 0, b"page")
+        longest_s = max(longest_s, latency_s)
+    check_outcome(longest_s < STALL_BOUND_S, f"""expected each write within {STALL_BOUND_S} s; the
+                  longest took {longest_s:.1f} s, and the last gave {status[:200]}; is_healthy is
+                  {cluster.is_healthy()}""")
