@@ -21,7 +21,8 @@ Client::Client(Runtime& runtime, const std::vector<std::string>& controller_addr
 Client::~Client() = default;
 
 Task<Result<std::unique_ptr<Volume>>> Client::OpenVolume(std::string name, AccessMode mode,
-                                                         Duration timeout) {
+                                                         Duration timeout,
+                                                         OpenCondition condition) {
   // Protocol Buffers cannot carry a string that is not UTF-8. The controller checks the rest.
   if (!std::ranges::all_of(name, absl::ascii_isascii)) {
     co_return Status(StatusCode::kInvalidArgument, "volume name \"{}\" is not ASCII",
@@ -30,14 +31,16 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolume(std::string name, Acces
   const Clock& clock = connections_->GetClock();
   const Instant deadline = clock.Now() + timeout;
   for (Duration remaining = timeout;; remaining = std::max(deadline - clock.Now(), Duration())) {
-    Result<std::unique_ptr<Volume>> volume = co_await OpenVolumeOnce(name, mode, remaining);
+    Result<std::unique_ptr<Volume>> volume =
+        co_await OpenVolumeOnce(name, mode, remaining, condition);
     if (volume.status().code() != StatusCode::kAlreadyExists) co_return volume;
     CLEAT_COVER("open_took_another_writer_epoch");
   }
 }
 
 Task<Result<std::unique_ptr<Volume>>> Client::OpenVolumeOnce(std::string name, AccessMode mode,
-                                                             Duration timeout) {
+                                                             Duration timeout,
+                                                             OpenCondition condition) {
   const Clock& clock = connections_->GetClock();
   const Instant deadline = clock.Now() + timeout;
   const uint64_t handle_id = connections_->GenerateId() | 1;
@@ -46,6 +49,8 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolumeOnce(std::string name, A
   request.set_as_writer(mode != AccessMode::kReader);
   request.set_is_importer(mode == AccessMode::kImporter);
   request.set_obeys_size_check(true);
+  request.set_volume_id(condition.volume_id.value);
+  if (condition.writer_epoch) request.set_expected_writer_epoch(*condition.writer_epoch);
   proto::ReportUseRequest use;
   use.mutable_user()->set_handle_id(handle_id);
   use.mutable_user()->set_supports_snapshots(true);

@@ -15,6 +15,13 @@ class ControllerClient;
 // kImporter is a writer, and the only mode for a volume whose import has not finished.
 enum class AccessMode : uint8_t { kReader, kWriter, kImporter };
 
+// An open whose condition does not hold has no effect, however long its request was delayed.
+struct OpenCondition {
+  VolumeId volume_id;  // Unless zero, the open fails with kNotFound if the name has another volume.
+  // If set, a writer's open fails with kFenced unless this is still the volume's writer epoch.
+  std::optional<WriterEpoch> writer_epoch;
+};
+
 // A cluster as seen from one event loop. Its volumes share its connections. It is the receiver of
 // the runtime's network, so a loop has at most one. Not thread-safe.
 class Client {
@@ -30,7 +37,8 @@ class Client {
   // As a writer, completes once every chunk refuses all earlier writers (W7). A reader may name
   // VOLUME@SNAPSHOT. The Task must not outlive this object.
   Task<Result<std::unique_ptr<Volume>>> OpenVolume(std::string name, AccessMode mode,
-                                                   Duration timeout = kDefaultRequestTimeout);
+                                                   Duration timeout = kDefaultRequestTimeout,
+                                                   OpenCondition condition = {});
   // For snapshot_requests.h.
   ControllerClient& GetControllers();
   // For a gateway with clients of its own. Fails with kPermissionDenied if the credential is
@@ -42,7 +50,7 @@ class Client {
  private:
   // Fails with kAlreadyExists if the writer epoch may belong to another writer.
   Task<Result<std::unique_ptr<Volume>>> OpenVolumeOnce(std::string name, AccessMode mode,
-                                                       Duration timeout);
+                                                       Duration timeout, OpenCondition condition);
 
   std::string description_;
   std::unique_ptr<ClusterConnections> connections_;

@@ -44,8 +44,10 @@ ClientThread::~ClientThread() {
 }
 
 Result<std::unique_ptr<Volume>> ClientThread::OpenVolume(const std::string& name, AccessMode mode,
-                                                         Duration timeout) {
-  return RunTaskAndWait(*thread_, [&] { return client_->OpenVolume(name, mode, timeout); });
+                                                         Duration timeout,
+                                                         OpenCondition condition) {
+  return RunTaskAndWait(*thread_,
+                        [&] { return client_->OpenVolume(name, mode, timeout, condition); });
 }
 
 }  // namespace cleat

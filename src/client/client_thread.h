@@ -22,7 +22,7 @@ class ClientThread {
 
   // Thread-safe, and blocks. Not for the I/O thread.
   Result<std::unique_ptr<Volume>> OpenVolume(const std::string& name, AccessMode mode,
-                                             Duration timeout);
+                                             Duration timeout, OpenCondition condition = {});
   // As Client::WaitForCloseReports. Thread-safe, and blocks. Not for the I/O thread.
   void WaitForCloseReports();
 

@@ -92,6 +92,21 @@ absl::btree_set<uint64_t> HandleUnansweredChunks(LeaderContext& context, VolumeS
   return relayed_indexes;
 }
 
+// A repetition of an open that has taken the latest epoch also passes.
+Status CheckOpenCondition(const proto::VolumeRecord& volume,
+                          const proto::OpenVolumeRequest& request) {
+  CLEAT_RETURN_IF_ERROR(CheckVolumeId(volume, request.volume_id()));
+  if (!request.as_writer() || !request.has_expected_writer_epoch() ||
+      request.expected_writer_epoch() == volume.writer_epoch() ||
+      std::ranges::any_of(volume.open_writers(), [&](const proto::OpenWriter& writer) {
+        return writer.handle_id() == request.user().handle_id() &&
+               writer.writer_epoch() == volume.writer_epoch();
+      })) {
+    return {};
+  }
+  return {StatusCode::kFenced, "another writer has opened volume {} meanwhile", volume.name()};
+}
+
 }  // namespace
 
 const NodeState* GetRoutablePrimary(const ChunkState& chunk) {
@@ -118,6 +133,7 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVeri
   if (request.is_size_check()) CLEAT_CO_RETURN_IF_ERROR(co_await ConfirmLeadership(context));
   CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* volume,
                             FindPermittedVolume(context.state, request.name(), peer));
+  CLEAT_CO_RETURN_IF_ERROR(CheckOpenCondition(volume->record, request));
   if (volume->is_being_deleted) {
     co_return Status(StatusCode::kUnavailable, "volume {} is being deleted", request.name());
   }

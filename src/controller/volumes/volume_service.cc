@@ -344,6 +344,12 @@ proto::VolumeRecord MakeVolumeRecord(VolumeId id, const proto::CreateVolumeReque
   return volume;
 }
 
+Status CheckVolumeId(const proto::VolumeRecord& volume, uint64_t expected_id) {
+  if (expected_id == 0 || expected_id == volume.volume_id()) return {};
+  return {StatusCode::kNotFound, "volume {} with ID {} was deleted, and its name has been reused",
+          volume.name(), expected_id};
+}
+
 Result<VolumeState*> FindPermittedVolume(ClusterState& state, std::string_view name,
                                          const PeerIdentity& peer) {
   CLEAT_ASSIGN_OR_RETURN(VolumeState* const volume, FindVolume(state, name));
@@ -443,10 +449,7 @@ Task<Result<Empty>> DeleteVolume(LeaderContext& context, proto::DeleteVolumeRequ
   auto& tokens = *cluster.mutable_deletion_tokens();
   if (std::ranges::find(tokens, request.request_token()) != tokens.end()) co_return Empty{};
   CLEAT_CO_ASSIGN_OR_RETURN(VolumeState* const volume, FindVolume(state, request.name()));
-  if (request.volume_id() != 0 && request.volume_id() != volume->GetId().value) {
-    co_return Status(StatusCode::kNotFound, "volume {} with ID {} no longer exists", request.name(),
-                     request.volume_id());
-  }
+  CLEAT_CO_RETURN_IF_ERROR(CheckVolumeId(volume->record, request.volume_id()));
   if (request.has_writer_epoch()) {
     CLEAT_CO_RETURN_IF_ERROR(CheckLatestWriter(*volume, request.writer_epoch()));
   }

@@ -10,6 +10,8 @@
 namespace cleat {
 
 proto::VolumeRecord MakeVolumeRecord(VolumeId id, const proto::CreateVolumeRequest& request);
+// Fails with kNotFound unless `expected_id` is zero or the ID of `volume`.
+Status CheckVolumeId(const proto::VolumeRecord& volume, uint64_t expected_id);
 Result<VolumeState*> FindPermittedVolume(ClusterState& state, std::string_view name,
                                          const PeerIdentity& peer);
 // Fails with kUnavailable during another change. Several requests may resume after one commit, so
