@@ -19,7 +19,24 @@ namespace {
 
 using Stream = std::unique_ptr<FILE, decltype(&fclose)>;
 
+bool RenameWithoutReplacing(const char* old_path, const char* new_path) {
+  if (renameat2(AT_FDCWD, old_path, AT_FDCWD, new_path, RENAME_NOREPLACE) == 0) return true;
+  if (errno != EINVAL) return false;
+  // NFS and many FUSE file systems lack the flag, and some lack hard links too.
+  const int fd = open(new_path, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  return fd >= 0 && close(fd) == 0 && rename(old_path, new_path) == 0;
+}
+
 }  // namespace
+
+Status PublishFile(const std::string& temporary_path, const std::filesystem::path& path,
+                   ExistingFile existing_file) {
+  const bool is_renamed = existing_file == ExistingFile::kKeep
+                              ? RenameWithoutReplacing(temporary_path.c_str(), path.c_str())
+                              : rename(temporary_path.c_str(), path.c_str()) == 0;
+  if (is_renamed) return SyncParentDirectory(path);
+  return Status::FromErrno(errno, fmt::format("cannot write {}", path.string()));
+}
 
 Status SyncParentDirectory(const std::filesystem::path& path) {
   const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
@@ -45,20 +62,20 @@ Result<std::string> ReadWholeFile(const std::filesystem::path& path, uint64_t ma
   return contents;
 }
 
-Status WriteWholeFile(const std::filesystem::path& path, std::string_view contents) {
+Status WriteWholeFile(const std::filesystem::path& path, std::string_view contents,
+                      ExistingFile existing_file) {
   const std::string operation = fmt::format("cannot write {}", path.string());
   std::string temporary_path = path.string() + ".XXXXXX";
   const int fd = mkostemp(temporary_path.data(), O_CLOEXEC);
   if (fd < 0) return Status::FromErrno(errno, operation);
   const Stream file(fdopen(fd, "w"), &fclose);
-  if (!file || fwrite(contents.data(), 1, contents.size(), file.get()) != contents.size() ||
-      fflush(file.get()) != 0 || fsync(fd) != 0 ||
-      rename(temporary_path.c_str(), path.c_str()) != 0) {
-    const int error_number = errno;
-    unlink(temporary_path.c_str());
-    return Status::FromErrno(error_number, operation);
-  }
-  return SyncParentDirectory(path);
+  const bool is_written =
+      file && fwrite(contents.data(), 1, contents.size(), file.get()) == contents.size() &&
+      fflush(file.get()) == 0 && fsync(fd) == 0;
+  const Status status = is_written ? PublishFile(temporary_path, path, existing_file)
+                                   : Status::FromErrno(errno, operation);
+  if (!status.ok()) unlink(temporary_path.c_str());
+  return status;
 }
 
 uint64_t GetMaxDescriptorCount() {

@@ -7,6 +7,7 @@
 #include "cli/daemon/daemon_process.h"
 #include "cli/log_sink.h"
 #include "cli/monitoring/volume_monitor.h"
+#include "cli/pinned_volume_opener.h"
 #include "client/client_thread.h"
 #include "file_service/server/file_server.h"
 #include "io/run_task.h"
@@ -42,19 +43,11 @@ Status ListenForProcesses(nbd::ListeningSocket& socket, std::optional<gid_t> gid
   return {};
 }
 
-Task<Result<std::unique_ptr<Volume>>> OpenMonitoredVolume(Client& client, VolumeMonitor& monitor,
-                                                          std::string name, AccessMode mode) {
-  CLEAT_CO_ASSIGN_OR_RETURN(auto volume, co_await client.OpenVolume(name, mode));
-  co_return monitor.Attach(std::move(volume));
-}
-
 // Opens as a reader first, so that a volume without a valid file system keeps its writer.
 Task<Result<std::unique_ptr<cleatfs::Mount>>> OpenServedMount(ClientThread& client,
-                                                              VolumeMonitor& monitor,
+                                                              PinnedVolumeOpener& opener,
                                                               const FileDaemonOptions& options) {
-  const auto open_volume = [&](AccessMode mode) {
-    return OpenMonitoredVolume(client.GetClient(), monitor, options.volume_name, mode);
-  };
+  const auto open_volume = std::bind_front(&PinnedVolumeOpener::OpenVolume, &opener);
   Clock& clock = client.GetIoThread().GetRuntime().clock;
   CLEAT_CO_ASSIGN_OR_RETURN(
       auto mount,
@@ -84,7 +77,8 @@ Status RunFileDaemon(const GlobalOptions& global, const FileDaemonOptions& optio
   IoThread& thread = client->GetIoThread();
   VolumeMonitor monitor(thread, {"files", options.volume_name, config.io.tls});
   CLEAT_RETURN_IF_ERROR(monitor.Start(options.metrics_address));
-  auto mount = RunTaskAndWait(thread, [&] { return OpenServedMount(*client, monitor, options); });
+  PinnedVolumeOpener opener(client->GetClient(), monitor, options.volume_name);
+  auto mount = RunTaskAndWait(thread, [&] { return OpenServedMount(*client, opener, options); });
   if (!mount.ok()) return mount.status().WithContext("volume " + options.volume_name);
 
   DaemonProcess process;

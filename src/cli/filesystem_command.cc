@@ -8,6 +8,7 @@
 #include "cli/daemon/daemon_process.h"
 #include "cli/log_sink.h"
 #include "cli/monitoring/volume_monitor.h"
+#include "cli/pinned_volume_opener.h"
 #include "cli/report.h"
 #include "client/client_thread.h"
 #include "fs/journal_reader.h"
@@ -33,41 +34,72 @@ Result<std::unique_ptr<ClientThread>> StartClient(const GlobalOptions& global) {
 
 // Opens the volume, and returns the result of the Task that `start(volume)` returns.
 template <typename Start>
-auto RunOnVolume(ClientThread& client, const std::string& name, AccessMode mode, Start start)
+auto RunOnVolume(ClientThread& client, const std::string& name, AccessMode mode, Start start,
+                 OpenCondition condition = {})
     -> decltype(start(std::declval<Volume&>()).TakeResult()) {
-  CLEAT_ASSIGN_OR_RETURN(auto volume, client.OpenVolume(name, mode, kDefaultRequestTimeout));
+  CLEAT_ASSIGN_OR_RETURN(auto volume,
+                         client.OpenVolume(name, mode, kDefaultRequestTimeout, condition));
   auto result = RunTaskAndWait(client.GetIoThread(), [&] { return start(*volume); });
   client.GetIoThread().RunAndWait([&] { volume.reset(); });
   if (!result.ok()) return GetStatus(result).WithContext("volume " + name);
   return result;
 }
 
-// Fences no writer.
-Status CheckSuperblock(ClientThread& client, const std::string& name) {
-  return GetStatus(RunOnVolume(client, name, AccessMode::kReader, [](Volume& volume) {
+// Fences no writer. Returns the ID of the volume that it has read.
+Result<VolumeId> CheckSuperblock(ClientThread& client, const std::string& name) {
+  VolumeId id;
+  CLEAT_RETURN_IF_ERROR(RunOnVolume(client, name, AccessMode::kReader, [&id](Volume& volume) {
+    id = volume.GetId();
     return cleatfs::ReadSuperblock(volume, kDefaultRequestTimeout);
   }));
+  return id;
 }
 
-// Data may be anywhere in a volume, but only a writer can have put it there.
-Status CheckNeverWritten(const GlobalOptions& global, ClientThread& client,
-                         const std::string& name) {
-  proto::GetVolumeRequest request;
-  request.set_name(name);
-  CLEAT_ASSIGN_OR_RETURN(const proto::VolumeInfo info, CallController(global, kGetVolume, request));
-  if (info.volume().writer_epoch() == 0) return {};
+Task<Result<bool>> HasAllocatedBlocks(Clock& clock, Volume& volume) {
+  for (uint64_t offset = 0; offset < volume.GetSizeBytes();) {
+    const auto range = ByteRange::FromBounds(offset, volume.GetSizeBytes());
+    CLEAT_CO_ASSIGN_OR_RETURN(
+        const LeadingRun run,
+        co_await CancelAfterTimeout(clock, volume.FindLeadingRun(range), kDefaultRequestTimeout,
+                                    "the search for data"));
+    if (!run.is_hole) co_return true;
+    offset += run.length;
+  }
+  co_return false;
+}
+
+// A clone has data before its first writer, and its record does not say that it is one.
+Status CheckHasNoData(ClientThread& client, const proto::VolumeSummary& summary) {
+  const std::string& name = summary.name();
+  if (summary.writer_epoch() == 0) {
+    const auto search = [&](Volume& volume) {
+      return HasAllocatedBlocks(client.GetIoThread().GetRuntime().clock, volume);
+    };
+    CLEAT_ASSIGN_OR_RETURN(const bool has_data,
+                           RunOnVolume(client, name, AccessMode::kReader, search,
+                                       {.volume_id = {summary.volume_id()}}));
+    if (!has_data) return {};
+  }
+  const char* const other_reason =
+      summary.writer_epoch() == 0 ? "holds data" : "has been opened for writing and may hold data";
   return {StatusCode::kAlreadyExists, "volume {} {}; --force erases it and fences its writer", name,
-          CheckSuperblock(client, name).ok() ? "holds a file system"
-                                             : "has been opened for writing and may hold data"};
+          CheckSuperblock(client, name).ok() ? "holds a file system" : other_reason};
 }
 
 Status RunMkfs(const GlobalOptions& global, const FileSystemOptions& options) {
   CLEAT_ASSIGN_OR_RETURN(const auto client, StartClient(global));
-  if (!options.force)
-    CLEAT_RETURN_IF_ERROR(CheckNeverWritten(global, *client, options.volume_name));
+  proto::GetVolumeRequest request;
+  request.set_name(options.volume_name);
+  CLEAT_ASSIGN_OR_RETURN(const proto::VolumeInfo info, CallController(global, kGetVolume, request));
+  OpenCondition condition{.volume_id = {info.volume().volume_id()}};
+  if (!options.force) {
+    CLEAT_RETURN_IF_ERROR(CheckHasNoData(*client, info.volume()));
+    condition.writer_epoch = 0;
+  }
   const cleatfs::FormatOptions format{GenerateRequestToken(), geteuid(), getegid()};
-  CLEAT_RETURN_IF_ERROR(RunOnVolume(*client, options.volume_name, AccessMode::kWriter,
-                                    [&](Volume& volume) { return FormatVolume(volume, format); }));
+  const auto format_volume = [&](Volume& volume) { return FormatVolume(volume, format); };
+  CLEAT_RETURN_IF_ERROR(
+      RunOnVolume(*client, options.volume_name, AccessMode::kWriter, format_volume, condition));
   PrintReport(global, {{"name", options.volume_name}, {"format_version", cleatfs::kFormatVersion}},
               {{"Created a file system in volume " + options.volume_name}});
   return {};
@@ -102,17 +134,11 @@ Task<Status> WakeProcessAfter(DaemonProcess& process, Task<Status> task) {
   co_return status;
 }
 
-Task<Result<std::unique_ptr<Volume>>> AttachMonitor(VolumeMonitor& monitor,
-                                                    Task<Result<std::unique_ptr<Volume>>> open) {
-  CLEAT_CO_ASSIGN_OR_RETURN(auto volume, co_await open);
-  co_return monitor.Attach(std::move(volume));
-}
-
 Status RunMount(const GlobalOptions& global, const FileSystemOptions& options) {
   // Everything that can be checked precedes the open, which fences the present writer.
   CLEAT_ASSIGN_OR_RETURN(const ClientConfig config, LoadClientConfig(global.config));
   CLEAT_ASSIGN_OR_RETURN(const auto client, ClientThread::Start(config));
-  CLEAT_RETURN_IF_ERROR(CheckSuperblock(*client, options.volume_name));
+  CLEAT_ASSIGN_OR_RETURN(const VolumeId id, CheckSuperblock(*client, options.volume_name));
   VolumeMonitor monitor(client->GetIoThread(), {"mount", options.volume_name, config.io.tls});
   CLEAT_RETURN_IF_ERROR(monitor.Start(options.metrics_address));
   cleatfs::MountOptions mount = options.mount;
@@ -121,9 +147,8 @@ Status RunMount(const GlobalOptions& global, const FileSystemOptions& options) {
   DaemonProcess process;
   StartLogThread();
   CLEAT_ASSIGN_OR_RETURN(const auto session, cleatfs::FuseSession::Create(mount));
-  const auto open_volume = [&](AccessMode mode) {
-    return AttachMonitor(monitor, client->GetClient().OpenVolume(options.volume_name, mode));
-  };
+  PinnedVolumeOpener opener(client->GetClient(), monitor, options.volume_name, id);
+  const auto open_volume = std::bind_front(&PinnedVolumeOpener::OpenVolume, &opener);
   spdlog::info("mounting volume {} on {}", options.volume_name, mount.directory.string());
 
   IoThread& thread = client->GetIoThread();
@@ -167,7 +192,7 @@ void DefineFileSystemCommands(Command cleat) {
       .AddOption("DIRECTORY", options.mount.directory, "The mount point")
       .Require();
   mkfs.AddOption("--force", options.force,
-                 "Erase a volume that has been opened for writing, and fence its writer");
+                 "Erase a volume that may hold data, and fence its writer");
   mount.AddOption("DIRECTORY", options.mount.directory, "An empty directory").Require();
   mount.AddOption("--read-only", options.mount.read_only, "Follow the writer, and do not fence it");
   mount.AddSizeOption("--cache-size", options.mount.cache_bytes,

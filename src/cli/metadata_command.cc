@@ -144,7 +144,9 @@ Status BackUpMetadata(const GlobalOptions& global, const MetadataOptions& option
   backup.clear_deficiency();
   const std::string body = backup.SerializeAsString();
   const BackupHeader header{.body_crc = ComputeCrc32c(body)};
-  CLEAT_RETURN_IF_ERROR(WriteWholeFile(path, std::string(ViewBytes(header)) + body));
+  CLEAT_RETURN_IF_ERROR(
+      WriteWholeFile(path, std::string(ViewBytes(header)) + body,
+                     options.overwrite ? ExistingFile::kReplace : ExistingFile::kKeep));
   PrintEntryCount(global, options, backup, "Backed up");
   return {};
 }

@@ -1,5 +1,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "backup/change_reader.h"
@@ -29,16 +30,17 @@ Status WriteNewFile(const std::string& path, const OutputFunction& write_output)
   const FileHandle file(fdopen(fd, "w"), &fclose);
   if (!file) return Status::FromErrno(errno, operation);
   CLEAT_RETURN_IF_ERROR(write_output(*file));
-  if (fsync(fd) != 0 || rename(temporary_path.c_str(), path.c_str()) != 0) {
-    return Status::FromErrno(errno, operation);
-  }
-  return SyncParentDirectory(path);
+  if (fsync(fd) != 0) return Status::FromErrno(errno, operation);
+  return PublishFile(temporary_path, path, ExistingFile::kKeep);
 }
 
 Status WritePipe(const std::string& path, const OutputFunction& write_output) {
-  const FileHandle file(path == "-" ? fdopen(dup(STDOUT_FILENO), "w") : fopen(path.c_str(), "we"),
-                        &fclose);
+  const int fd = path == "-" ? dup(STDOUT_FILENO) : open(path.c_str(), O_WRONLY | O_CLOEXEC);
+  const FileHandle file(fd < 0 ? nullptr : fdopen(fd, "w"), &fclose);
   if (!file) return Status::FromErrno(errno, "cannot write " + path);
+  if (struct stat info{}; path != "-" && fstat(fd, &info) == 0 && S_ISREG(info.st_mode)) {
+    return {StatusCode::kAlreadyExists, "{} has become a regular file", path};
+  }
   if (isatty(fileno(file.get()))) {
     return {StatusCode::kInvalidArgument, "the output is a terminal; redirect it, or name a file"};
   }
@@ -73,7 +75,7 @@ Status RunExport(const GlobalOptions& global, const ExportOptions& options) {
   const auto file_status = std::filesystem::status(options.path, ignored_error);
   const bool is_pipe =
       options.path == "-" || is_fifo(file_status) || is_character_file(file_status);
-  if (!is_pipe && exists(file_status)) {
+  if (!is_pipe && exists(std::filesystem::symlink_status(options.path, ignored_error))) {
     return {StatusCode::kAlreadyExists, "{} already exists", options.path};
   }
   CLEAT_ASSIGN_OR_RETURN(BackupSession session,
