@@ -8,6 +8,7 @@
 #include <fstream>
 #include <random>
 #include <set>
+#include <tuple>
 
 #include "base/files.h"
 #include "cli/file_lock.h"
@@ -20,6 +21,7 @@ namespace fs = std::filesystem;
 constexpr uint32_t kMinPort = 10'000;  // Well-known services are mostly below.
 constexpr uint32_t kMaxPort = 65'535;
 constexpr Duration kRegistryLockTimeout = 60s;
+constexpr std::string_view kLastPortFileName = "last-port";
 
 // The registry holds one symbolic link to the directory of each cluster.
 Result<fs::path> OpenRegistry() {
@@ -59,9 +61,19 @@ std::set<uint32_t> ListReservedPorts(const fs::path& registry) {
   return ports;
 }
 
-// In random order, to avoid other users' clusters. Ephemeral ports are a last resort, at the front:
-// any outgoing connection can take one while its node is down.
-std::vector<uint32_t> ListCandidatePorts(const std::set<uint32_t>& reserved) {
+// The last port that any cluster of the registry has been given. It begins at random, to avoid the
+// clusters of other registries.
+uint32_t ReadLastPort(const fs::path& path) {
+  std::random_device random;
+  uint32_t port = std::uniform_int_distribution(kMinPort, kMaxPort)(random);
+  std::ifstream(path) >> port;
+  return port;
+}
+
+// The ports that follow `last_port`, cyclically, are at the back. So those of a cluster that has
+// left the registry, because it was moved, are given out again last. Ephemeral ports are a last
+// resort, at the front: any outgoing connection can take one while its node is down.
+std::vector<uint32_t> ListCandidatePorts(const std::set<uint32_t>& reserved, uint32_t last_port) {
   uint32_t first_ephemeral = 32'768;
   uint32_t last_ephemeral = 60'999;
   std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> first_ephemeral >> last_ephemeral;
@@ -69,14 +81,15 @@ std::vector<uint32_t> ListCandidatePorts(const std::set<uint32_t>& reserved) {
   for (uint32_t port = kMinPort; port <= kMaxPort; ++port) {
     if (!reserved.contains(port)) ports.push_back(port);
   }
-  std::ranges::shuffle(ports, std::mt19937(std::random_device()()));
-  std::ranges::partition(
-      ports, [&](uint32_t port) { return port >= first_ephemeral && port <= last_ephemeral; });
+  std::ranges::sort(ports, std::greater(), [&](uint32_t port) {
+    return std::tuple(port >= first_ephemeral && port <= last_ephemeral, port <= last_port, port);
+  });
   return ports;
 }
 
 Status AssignPorts(std::vector<uint32_t>& candidates, std::set<uint32_t>& reserved,
-                   uint32_t& first_port, uint32_t port_count) {
+                   uint32_t& last_port, uint32_t& first_port, uint32_t port_count) {
+  if (first_port != 0) return {};
   while (first_port == 0) {
     if (candidates.empty()) return {StatusCode::kUnavailable, "no port on 127.0.0.1 is free"};
     const uint32_t port = candidates.back();
@@ -86,6 +99,7 @@ Status AssignPorts(std::vector<uint32_t>& candidates, std::set<uint32_t>& reserv
     if (port + port_count <= end_port && ArePortsFree(port, port_count)) first_port = port;
   }
   for (uint32_t index = 0; index < port_count; ++index) reserved.insert(first_port + index);
+  last_port = first_port + port_count - 1;
   return {};
 }
 
@@ -111,13 +125,16 @@ Status AssignPortsAndSave(DevCluster& cluster) {
   CLEAT_ASSIGN_OR_RETURN(const UniqueFd lock, LockFile(registry / "lock", kRegistryLockTimeout));
   std::set<uint32_t> reserved = ListReservedPorts(registry);
   CollectPorts(cluster, reserved);
-  std::vector<uint32_t> candidates = ListCandidatePorts(reserved);
+  uint32_t last_port = ReadLastPort(registry / kLastPortFileName);
+  std::vector<uint32_t> candidates = ListCandidatePorts(reserved, last_port);
   for (DevNode& node : cluster.nodes) {
-    CLEAT_RETURN_IF_ERROR(AssignPorts(candidates, reserved, node.port, cluster.GetDiskCount(node)));
     CLEAT_RETURN_IF_ERROR(
-        AssignPorts(candidates, reserved,
+        AssignPorts(candidates, reserved, last_port, node.port, cluster.GetDiskCount(node)));
+    CLEAT_RETURN_IF_ERROR(
+        AssignPorts(candidates, reserved, last_port,
                     node.role == NodeRole::kEtcd ? node.peer_port : node.metrics_port, 1));
   }
+  CLEAT_RETURN_IF_ERROR(WriteWholeFile(registry / kLastPortFileName, std::to_string(last_port)));
   CLEAT_RETURN_IF_ERROR(cluster.Save());
   const fs::path link = registry / fmt::format("{:016x}", fs::hash_value(cluster.directory));
   if (symlink(cluster.directory.c_str(), link.c_str()) == 0 || errno == EEXIST) return {};
