@@ -83,6 +83,7 @@ Task<> StubNode::Run() {
 
 Task<Status> StubNode::Register() {
   proto::RegisterRequest request;
+  request.set_supports_snapshots(true);
   proto::DiskIdentity& identity = *request.mutable_identity();
   identity.set_node_name(name_);
   identity.set_disk_id(id_.value);

@@ -68,10 +68,13 @@ Status Router::CheckWriterEpoch(WriterEpoch chunk_epoch) {
 }
 
 Result<Duration> Router::RecordAcknowledgment(uint64_t chunk_index, const WriteResponse& response) {
-  AcknowledgedRecords& records = acknowledged_records_[chunk_index];
   if (response.epoch == 0) {
-    records.AddUnidentifiedAcknowledgment(chunks_[chunk_index].GetEpoch());
-  } else if (!records.AddAcknowledgment({response.epoch, response.seq, response.prefix_seq})) {
+    return Status(StatusCode::kUnsupportedVersion,
+                  "the primary of chunk {} runs release 0.2.0; upgrade it to 0.3.0 or later",
+                  chunk_index);
+  }
+  if (!acknowledged_records_[chunk_index].AddAcknowledgment(
+          {response.epoch, response.seq, response.prefix_seq})) {
     return Status(StatusCode::kNotPrimary, "epoch {} has ended", response.epoch);
   }
   return ClampDiskLatency(response.disk_latency);

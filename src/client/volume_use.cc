@@ -7,7 +7,7 @@ proto::ReportUseRequest VolumeUse::BuildReport() {
   const std::span<AcknowledgedRecords> records = router_.GetAcknowledgedRecords();
   for (const auto& [chunk_index, epoch] : GetWitnessRequests().TakeRequests()) {
     // The writer has sent nothing to a chunk that a resize has added without its knowledge.
-    if (chunk_index < records.size() && !records[chunk_index].SealEpoch(epoch)) continue;
+    if (chunk_index < records.size()) records[chunk_index].SealEpoch(epoch);
     proto::WitnessReport& report = AddWitnessReport(request, chunk_index);
     report.set_epoch(epoch);
     report.set_writer_epoch(identity_.writer_epoch());
@@ -23,7 +23,6 @@ proto::ReportUseRequest VolumeUse::BuildCloseReport() {
   const std::span<const AcknowledgedRecords> records = router_.GetAcknowledgedRecords();
   for (uint64_t chunk_index = 0; chunk_index < records.size(); ++chunk_index) {
     if (!records[chunk_index].GetRuns().empty()) AddWitnessReport(request, chunk_index);
-    if (!records[chunk_index].IsComplete()) request.set_has_unidentified_acknowledgments(true);
   }
   return request;
 }

@@ -50,8 +50,8 @@ Leader::Leader(Runtime& runtime, Rpc& rpc, MetadataStore& store, const Controlle
 
 Task<> Leader::BeginTerm() {
   proto::ClusterRecord cluster = state_->cluster.record;
+  cluster.set_format_version(kMetadataFormatVersion);
   if (state_->cluster.revision == 0) {
-    cluster.set_format_version(kMetadataFormatVersion);
     cluster.set_cluster_id(context_.GenerateId());
     cluster.set_next_volume_id(1);
   }

@@ -433,6 +433,10 @@ proto::ClusterStatus BuildClusterStatus(const LeaderContext& context,
   if (std::string warning = DescribeUnusableMembers(context); !warning.empty()) {
     status.add_warnings(std::move(warning));
   }
+  if (std::string warning = context.volume_users.DescribeUnsupportedUsers(context.Now());
+      !warning.empty()) {
+    status.add_warnings(std::move(warning));
+  }
   AddExpirations(state, status);
   status.set_heartbeat_count(context.heartbeat_count);
   status.set_transaction_count(context.transactions.GetTransactionCount());

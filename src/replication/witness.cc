@@ -17,19 +17,6 @@ bool AcknowledgedRecords::AddAcknowledgment(const Acknowledgment& acknowledgment
   return true;
 }
 
-void AcknowledgedRecords::AddUnidentifiedAcknowledgment(Epoch epoch) {
-  unidentified_epoch_ = std::max(epoch, GetAcknowledgedEpoch(runs_));
-}
-
-bool AcknowledgedRecords::SealEpoch(Epoch epoch) {
-  sealed_epoch_ = std::max(sealed_epoch_, epoch);
-  return IsComplete();
-}
-
-bool AcknowledgedRecords::IsComplete() const {
-  return !unidentified_epoch_ || *unidentified_epoch_ < GetAcknowledgedEpoch(runs_);
-}
-
 // In place, unlike UniteRuns, so that an acknowledgment allocates nothing.
 void AcknowledgedRecords::AddRun(LogRun run) {
   const auto first = std::ranges::lower_bound(runs_, run.first_seq - 1, {}, &LogRun::last_seq);

@@ -3,7 +3,7 @@
 // M5. Two logs hold every committed record, unless one of them was rolled back. A merge that cannot
 // rule that out needs a witness: the third member, or the writer that got the acknowledgments.
 
-#include <optional>
+#include <algorithm>
 #include <span>
 #include <vector>
 
@@ -41,11 +41,8 @@ class AcknowledgedRecords {
   // Returns false if the acknowledgment is from below a sealed epoch, whose merge may lack the
   // record. The request must then be repeated.
   [[nodiscard]] bool AddAcknowledgment(const Acknowledgment& acknowledgment);
-  // For a primary of release 0.2.0, which identifies no record.
-  void AddUnidentifiedAcknowledgment(Epoch epoch);
-  // Makes the runs final for the merge of `epoch`. Returns false if they are incomplete.
-  bool SealEpoch(Epoch epoch);
-  bool IsComplete() const;
+  // Makes the runs final for the merge of `epoch`.
+  void SealEpoch(Epoch epoch) { sealed_epoch_ = std::max(sealed_epoch_, epoch); }
   const LogRuns& GetRuns() const { return runs_; }
 
  private:
@@ -53,7 +50,6 @@ class AcknowledgedRecords {
 
   LogRuns runs_;
   Epoch sealed_epoch_ = 0;
-  std::optional<Epoch> unidentified_epoch_;
 };
 
 // Returns zero if `acknowledged` is empty.

@@ -37,11 +37,11 @@ def test_later_metadata_is_refused_and_kept(start_cluster):
     cluster.kill_node(controller.name, signal.SIGTERM)
     original = read_metadata(cluster)
     # ClusterRecord.format_version is field 2, and the last value of a field counts.
-    record = base64.b64decode(original["/cleat/cluster"]) + b"\x10\x03"
+    record = base64.b64decode(original["/cleat/cluster"]) + b"\x10\x04"
     later = original | {"/cleat/cluster": base64.b64encode(record).decode()}
     write_metadata(cluster, later)
     cluster.start_node(controller.name)
-    message = "the metadata has format version 3, not 1 or 2"
+    message = "the metadata has format version 4, not 1 to 3"
     wait_until(lambda: message in get_page(controller.metrics_address, "/readyz")[1], "/readyz")
     wait_until(lambda: message in cluster.run("status", "--timeout=1s", check=False).stdout,
                "the status to name the version")

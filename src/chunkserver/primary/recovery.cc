@@ -112,8 +112,8 @@ Task<> WaitForWitness(const Replica& replica, const Grant& grant, SealRound& rou
   if (context.Now() < absent.support_expiry->load()) {
     co_await WaitForAllReplies(context.runtime.clock, round);
   }
-  // A copy is presumed to lack records: a report omits those that only a reader has seen, and those
-  // of a closed writer of release 0.2.0. The controller then answers only if `absent` is lost.
+  // A copy is presumed to lack records: a report omits those that only a reader has seen.
+  // The controller then answers only if `absent` is lost.
   const bool has_copy = std::ranges::count(round.replies, LogTrust::kCopied, &SealReply::trust) > 0;
   for (bool lacks_records = has_copy; IsWitnessAwaited(round, grant);) {
     if (witness.report) {

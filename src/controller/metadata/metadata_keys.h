@@ -12,9 +12,8 @@
 
 namespace cleat {
 
-inline constexpr uint32_t kMetadataFormatVersion = 1;
-// From the first snapshot on. Release 0.2.0 can then neither lead nor join the cluster (X10).
-inline constexpr uint32_t kSnapshotMetadataFormatVersion = 2;
+// A leader reads every earlier version, and stores this one when its term begins.
+inline constexpr uint32_t kMetadataFormatVersion = 3;
 
 inline constexpr std::string_view kClusterKey = "cluster";
 inline constexpr std::string_view kLeaderKey = "leader";

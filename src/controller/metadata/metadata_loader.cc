@@ -20,12 +20,11 @@ Result<uint64_t> LoadSingleton(const StoredValue& stored, SingletonState<Record>
 
 Result<uint64_t> LoadCluster(const StoredValue& stored, ClusterState& state) {
   CLEAT_ASSIGN_OR_RETURN(const uint64_t version, LoadSingleton(stored, state.cluster));
-  if (state.cluster.record.format_version() != kMetadataFormatVersion &&
-      state.cluster.record.format_version() != kSnapshotMetadataFormatVersion) {
+  if (const uint32_t format = state.cluster.record.format_version();
+      format == 0 || format > kMetadataFormatVersion) {
     return Status(StatusCode::kUnsupportedVersion,
-                  "the metadata has format version {}, not {} or {}",
-                  state.cluster.record.format_version(), kMetadataFormatVersion,
-                  kSnapshotMetadataFormatVersion);
+                  "the metadata has format version {}, not 1 to {}", format,
+                  kMetadataFormatVersion);
   }
   state.forced_recovery_version = state.cluster.record.forced_recovery_version();
   state.restore_versions.insert(state.cluster.record.restore_version());

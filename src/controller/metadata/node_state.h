@@ -34,6 +34,7 @@ struct NodeSession {
   Instant first_unconfirmed_at;
   uint64_t reported_version = 0;           // The assignment version that its last report reflects.
   uint64_t disk_replacement_sequence = 0;  // `sequence` at the last ReplaceDisk.
+  uint64_t declared_lost_sequence = 0;     // `sequence` when it was last declared lost.
   bool has_complete_report = false;
   bool was_up = false;
   // A client has reported one of its chunks as stalled, and a peer has relayed each heartbeat

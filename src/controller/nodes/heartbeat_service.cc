@@ -328,6 +328,10 @@ Result<proto::HeartbeatResponse> HandleHeartbeat(LeaderContext& context, Restore
                                                  SummaryPublisher& summaries,
                                                  const proto::HeartbeatRequest& request,
                                                  const std::shared_ptr<Channel>& channel) {
+  // Only this code ends the process, which would otherwise continue as a backup.
+  if (request.stats().has_stored_version()) {
+    return Status(StatusCode::kFenced, "{}", kUnsupportedChunkserverMessage);
+  }
   if (request.cluster_id() == 0 && request.known_version() != 0) {
     return Status(StatusCode::kInvalidArgument,
                   "a heartbeat with a known_version needs a cluster_id");

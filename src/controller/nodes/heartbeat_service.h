@@ -7,6 +7,9 @@
 
 namespace cleat {
 
+inline constexpr std::string_view kUnsupportedChunkserverMessage =
+    "the controllers refuse a chunkserver of release 0.2.0; upgrade it to 0.3.0 or later";
+
 // Takes in a node's report, renews its leases (L1) and returns the changes to its assignment. It
 // writes nothing to the metadata store, and its work is proportional to what changed.
 // Fails with kCancelled for a duplicate or late heartbeat, which must get no response.

@@ -53,6 +53,7 @@ void NodeMonitor::Tick() {
     RepeatLostRemoval(*node);
     if (node->IsBeingRemoved()) FinishRemoval(*node);
     CancelNeedlessDiskReplacement(*node);
+    CancelDeclaredLoss(*node);
   }
   UpdateAbsence(now);
   UpdateSlowness(now);
@@ -203,6 +204,20 @@ void NodeMonitor::CancelNeedlessDiskReplacement(NodeState& node) {
   spdlog::info("node {} runs on its disk: the replacement is cancelled", node.record.name());
   proto::NodeRecord record = node.record;
   record.clear_allows_disk_replacement();
+  std::ignore = context_.writer.WriteNode(std::move(record));
+}
+
+// The node was only unreachable. It acknowledges writes again, so a later stop must not count as
+// the loss of those.
+void NodeMonitor::CancelDeclaredLoss(NodeState& node) {
+  if (!node.record.is_declared_lost() || !node.HasRunningShards() ||
+      node.session.sequence <= node.session.declared_lost_sequence ||
+      context_.writer.HasPendingWrite(node.id)) {
+    return;
+  }
+  spdlog::info("node {} runs again: it no longer counts as lost", node.record.name());
+  proto::NodeRecord record = node.record;
+  record.clear_is_declared_lost();
   std::ignore = context_.writer.WriteNode(std::move(record));
 }
 

@@ -26,6 +26,7 @@ class NodeMonitor {
   void StoreFirstReport(NodeState& node);
   void StoreReconciliation(NodeState& node);
   void RepeatLostRemoval(NodeState& node);
+  void CancelDeclaredLoss(NodeState& node);
   void FinishRemoval(NodeState& node);
   Task<> StoreRemoval(NodeState& node);
   void CancelNeedlessDiskReplacement(NodeState& node);

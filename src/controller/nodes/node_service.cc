@@ -140,7 +140,8 @@ Status MakeCancelledError(const NodeState& node) {
 }
 
 Task<Status> ChangeState(LeaderContext& context, NodeState& node, proto::NodeRecord::State state,
-                         const NameList& group_names, uint64_t removal_token = 0) {
+                         const NameList& group_names, uint64_t removal_token = 0,
+                         bool is_lost = false) {
   // One at a time, so that concurrent drains cannot each count on the other's rack.
   const Semaphore::Permit lock = co_await context.state.cluster.write_lock.Acquire();
   while (context.writer.HasPendingWrite(node.id)) co_await context.transactions.WaitForCommit();
@@ -148,13 +149,15 @@ Task<Status> ChangeState(LeaderContext& context, NodeState& node, proto::NodeRec
   if (node.IsRemoved()) {
     co_return Status(StatusCode::kNotFound, "node {} was removed", node.record.name());
   }
-  if (node.record.state() == state) co_return Status();
+  if (node.record.state() == state && node.record.is_declared_lost() == is_lost) co_return Status();
   if (state != proto::NodeRecord::ACTIVE) {
     CLEAT_CO_RETURN_IF_ERROR(CheckCanLeave(context.state, node, group_names, state));
   }
   spdlog::info("node {} is now {}", node.record.name(), proto::NodeRecord::State_Name(state));
   proto::NodeRecord record = node.record;
   record.set_state(state);
+  record.set_is_declared_lost(is_lost);
+  node.session.declared_lost_sequence = node.session.sequence;
   if (removal_token != 0) record.set_removal_token(removal_token);
   co_await context.writer.WriteNode(std::move(record));
   co_return Status();
@@ -194,8 +197,11 @@ Task<Result<proto::NodeProgress>> RemoveNode(LeaderContext& context,
       request.is_poll() ||
       (request.request_token() != 0 && node->record.removal_token() == request.request_token());
   if (!is_retry && !node->IsRemoved()) {
+    // A node that has just lost power still counts as up.
+    const bool is_running = node->HasRunningShards() && co_await IsProcessAnswering(context, *node);
     CLEAT_CO_RETURN_IF_ERROR(co_await ChangeState(context, *node, proto::NodeRecord::REMOVING,
-                                                  request.group_names(), request.request_token()));
+                                                  request.group_names(), request.request_token(),
+                                                  /*is_lost=*/!is_running));
   } else if (!node->IsBeingRemoved() && !node->IsRemoved()) {
     co_return MakeCancelledError(*node);
   }

@@ -6,7 +6,6 @@
 
 #include "base/test_hooks.h"
 #include "controller/metadata/cluster_history.h"
-#include "controller/metadata/metadata_keys.h"
 #include "controller/nodes/disk_history.h"
 #include "controller/nodes/heartbeat_service.h"
 #include "controller/nodes/peer_positions.h"
@@ -117,10 +116,10 @@ proto::NodeRecord MakeRecord(const ClusterState& state, const NodeState* node,
   proto::NodeRecord record = node == nullptr ? proto::NodeRecord() : node->record;
   if (node != nullptr) *record.mutable_former_disks() = ListFormerDisks(*node, request);
   record.clear_allows_disk_replacement();
+  record.clear_is_declared_lost();
   record.set_node_id(ComputeNodeId(identity.node_name()).value);
   record.set_name(identity.node_name());
   record.set_rack(request.rack());
-  record.set_supports_snapshots(request.supports_snapshots());
   record.set_address(request.address());
   record.set_shard_count(request.has_one_shard() ? 1 : identity.shard_count());
   const uint64_t restore_version = state.cluster.record.restore_version();
@@ -139,7 +138,6 @@ proto::NodeRecord MakeRecord(const ClusterState& state, const NodeState* node,
     record.set_is_on_first_disk(node == nullptr && identity.registered_boot_count() == 0 &&
                                 request.erased_disk_id() == 0);
   }
-  record.set_has_restarted(identity.registered_boot_count() != 0);
   record.set_disk_id(identity.disk_id());
   record.set_boot_count(identity.boot_count());
   record.set_boot_token(identity.boot_token());
@@ -263,10 +261,8 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
                                                    proto::RegisterRequest request,
                                                    PeerIdentity peer) {
   CLEAT_CO_RETURN_IF_ERROR(ValidateRequest(request));
-  if (!request.supports_snapshots() &&
-      context.state.cluster.record.format_version() >= kSnapshotMetadataFormatVersion) {
-    co_return Status(StatusCode::kUnsupportedVersion,
-                     "the cluster uses snapshots, so a chunkserver needs release 0.3.0 or later");
+  if (!request.supports_snapshots()) {
+    co_return Status(StatusCode::kUnsupportedVersion, "{}", kUnsupportedChunkserverMessage);
   }
   const NodeId id = ComputeNodeId(request.identity().node_name());
   CLEAT_CO_RETURN_IF_ERROR(

@@ -56,26 +56,6 @@ bool HasQuorum(const ChunkState& chunk, uint8_t candidate_index, Instant now) {
          }) > 0;
 }
 
-// M5. A primary of release 0.2.0 merges two logs without a witness. Returns the member that such a
-// candidate cannot seal, if another member may be unconfirmed.
-std::optional<uint8_t> FindUnreachableWitness(const ChunkState& chunk, uint8_t candidate_index) {
-  const NodeState& candidate = *chunk.nodes[candidate_index];
-  if (!candidate.session.stats.has_stored_version()) return std::nullopt;
-  for (uint8_t absent_index = 0; absent_index < kReplicaCount; ++absent_index) {
-    const NodeState& node = *chunk.nodes[absent_index];
-    const auto may_be_unconfirmed = [&](uint8_t index) {
-      const proto::NodeRecord& record = chunk.nodes[index]->record;
-      return index != absent_index && record.has_restarted() &&
-             chunk.in_sync_boot_counts[index] != record.boot_count();
-    };
-    if (!(node.IsWorking() && CanCommunicate(candidate, node)) &&
-        !IsMemberLost(chunk, absent_index) && CountMembers(may_be_unconfirmed) > 0) {
-      return absent_index;
-    }
-  }
-  return std::nullopt;
-}
-
 // The chunk does not count against the node that it is already planned on.
 int64_t CountOtherPrimaries(const ChunkState& chunk, const NodeState& node) {
   return node.usage.primary_count - (chunk.plan.primary == &node ? 1 : 0);
@@ -154,7 +134,7 @@ bool HasSavedLearner(const ChunkState& chunk, uint8_t index) {
 }
 
 bool IsDeclaredLost(const NodeState& node) {
-  return (node.IsBeingRemoved() || node.IsRemoved()) && !node.HasRunningShards();
+  return (node.record.is_declared_lost() || node.IsRemoved()) && !node.HasRunningShards();
 }
 
 bool IsMemberLost(const ChunkState& chunk, uint8_t index) {
@@ -197,14 +177,6 @@ const NodeState* FindAwaitedMember(const ChunkState& chunk) {
     if ((mask >> index & 1) != 0 && !IsReplicaOnline(chunk, index)) return chunk.nodes[index];
   }
   return nullptr;
-}
-
-std::optional<uint8_t> FindAwaitedWitness(const ChunkState& chunk) {
-  for (uint8_t index = 0; index < kReplicaCount; ++index) {
-    if (!CanHoldGrant(*chunk.nodes[index])) continue;
-    if (const auto absent_index = FindUnreachableWitness(chunk, index)) return absent_index;
-  }
-  return std::nullopt;
 }
 
 bool CanCommunicate(const NodeState& first, const NodeState& second) {
@@ -288,7 +260,7 @@ std::optional<uint8_t> SelectPrimary(const ChunkState& chunk, Instant now, uint8
         if (record.IsForcedRecovery() && index != record.GetSurvivorIndex()) return false;  // F1
         return index != excluded_index && !(is_deposing && index == record.primary_index) &&
                IsReplicaIntact(chunk, index) && CanHoldGrant(*chunk.nodes[index]) &&
-               HasQuorum(chunk, index, now) && !FindUnreachableWitness(chunk, index);
+               HasQuorum(chunk, index, now);
       },
       [&](uint8_t index) {
         const NodeState& node = *chunk.nodes[index];

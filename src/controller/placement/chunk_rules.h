@@ -34,7 +34,8 @@ bool CanCommunicate(const NodeState& first, const NodeState& second);
 // the chunk would be left with at most one current copy.
 bool IsOtherMemberCatchingUp(const ChunkState& chunk, const NodeState& node);
 
-// The administrator has removed the node, and it does not run.
+// The node does not run, and an administrator has removed it while it did not, or its removal is
+// complete. A node that stops during a planned removal is only absent.
 bool IsDeclaredLost(const NodeState& node);
 // The member's replica or store is destroyed, or its node is declared lost.
 bool IsMemberLost(const ChunkState& chunk, uint8_t index);
@@ -53,8 +54,6 @@ GrantStatus GetPredecessorStatus(const ChunkState& chunk);
 bool IsServing(const ChunkState& chunk);
 ChunkHealth ComputeHealth(const ChunkState& chunk);
 
-// Returns a member without which a chunkserver of release 0.2.0 may not get the next epoch (M5).
-std::optional<uint8_t> FindAwaitedWitness(const ChunkState& chunk);
 // Returns the member that should get the next epoch, or nothing if no quorum could serve it.
 std::optional<uint8_t> SelectPrimary(const ChunkState& chunk, Instant now,
                                      uint8_t excluded_index = kNoIndex);

@@ -8,7 +8,6 @@
 #include "controller/placement/chunk_transitions.h"
 #include "controller/placement/reported_health.h"
 #include "controller/restore/restored_replicas.h"
-#include "controller/volumes/witness_service.h"
 #include "rpc/heartbeat_methods.h"
 
 namespace cleat {
@@ -204,9 +203,6 @@ void Reconciler::Review(ChunkState& chunk) {
     AdvanceGrant(chunk);
   } else if (!GrantNextEpoch(context_, chunk)) {
     if (const NodeState* node = FindAwaitedMember(chunk)) verifier_.SetAwaitedNode(*node);
-    if (const std::optional<uint8_t> index = FindAwaitedWitness(chunk)) {
-      StartWitnessWait(chunk, chunk.record.replicas[*index].id, context_.Now());
-    }
     Defer(chunk);
   }
 }

@@ -94,6 +94,7 @@ proto::ClusterRecord ConvertCluster(proto::ClusterRecord cluster, uint64_t resto
   unknown.set_begin(cluster.next_volume_id());
   unknown.set_end(restore_version);
   cluster.set_version(restore_version);
+  cluster.set_format_version(kMetadataFormatVersion);
   cluster.set_next_volume_id(restore_version);
   cluster.set_restore_version(restore_version);
   cluster.set_restore_token(token);

@@ -2,7 +2,6 @@
 
 #include <spdlog/spdlog.h>
 
-#include "controller/metadata/metadata_keys.h"
 #include "controller/snapshots/import_guard.h"
 #include "controller/snapshots/snapshot_records.h"
 #include "controller/volumes/volume_service.h"
@@ -33,13 +32,6 @@ Status CheckCanAddSnapshot(const VolumeState& volume) {
   if (record.snapshot_id() >= kMaxSnapshotId) {
     return {StatusCode::kTooLarge, "volume {} has used all snapshot IDs", record.name()};
   }
-  if (!record.open_writers().empty() && !record.open_writers().rbegin()->supports_snapshots() &&
-      record.snapshot_id() == 0) {
-    return {StatusCode::kUnsupportedVersion,
-            "volume {} was opened by {} before it or the controllers were upgraded; open it again "
-            "with release 0.3.0 or later",
-            record.name(), record.open_writers().rbegin()->description()};
-  }
   for (const ChunkState& chunk : volume.chunks) {
     for (const NodeState* node : std::span(chunk.nodes).first(kReplicaCount)) {
       if (node == nullptr || !node->is_up || !node->IsFull()) continue;
@@ -65,7 +57,6 @@ Task<Result<proto::Snapshot>> SnapshotService::CreateSnapshot(proto::CreateSnaps
   CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* volume,
                             FindPermittedVolume(context_.state, request.volume_name(), peer));
   const VolumeId volume_id = volume->GetId();
-  CLEAT_CO_RETURN_IF_ERROR(co_await EnableSnapshots());
   CLEAT_CO_ASSIGN_OR_RETURN(const SnapshotId id, co_await StoreSnapshot(volume_id, request));
   const Instant deadline = context_.Now() + kSnapshotTimeout;
   while ((volume = context_.state.FindVolume(volume_id)) != nullptr) {
@@ -160,27 +151,6 @@ SnapshotMarker& SnapshotService::GetMarker(VolumeId id) {
     });
   }
   return markers_.try_emplace(id, context_, verifier_, id).first->second;
-}
-
-Task<Status> SnapshotService::EnableSnapshots() {
-  ClusterState& state = context_.state;
-  if (state.cluster.record.format_version() >= kSnapshotMetadataFormatVersion) co_return Status();
-  const Semaphore::Permit lock = co_await state.cluster.write_lock.Acquire();
-  CLEAT_CO_RETURN_IF_ERROR(context_.CheckCanChangeMetadata());
-  for (const NodeState* node : state.GetNodes()) {
-    // A leader of release 0.2.0 has not stored the flag. Direct handovers came in the same release.
-    if (node->IsRemoved() || node->record.supports_snapshots() ||
-        node->session.stats.can_hand_over_directly())
-      continue;
-    co_return Status(
-        node->is_up ? StatusCode::kUnsupportedVersion : StatusCode::kUnavailable,
-        "snapshots need release 0.3.0 or later on every node; upgrade, start or remove node {}",
-        node->record.name());
-  }
-  proto::ClusterRecord cluster = state.cluster.record;
-  cluster.set_format_version(kSnapshotMetadataFormatVersion);
-  co_await context_.writer.WriteCluster(std::move(cluster));
-  co_return Status();
 }
 
 Task<Result<SnapshotId>> SnapshotService::StoreSnapshot(

@@ -28,8 +28,6 @@ class SnapshotService {
   // Fails with kUnavailable if the volume is restored, and its chunks do not answer in time.
   Task<Status> WaitForRestoredSnapshots(std::string volume_name);
   SnapshotMarker& GetMarker(VolumeId id);
-  // X10. Raises the metadata's format version, once every node is upgraded.
-  Task<Status> EnableSnapshots();
   // X1. Returns the ID of the requested snapshot, which may be pending.
   Task<Result<SnapshotId>> StoreSnapshot(VolumeId volume_id,
                                          const proto::CreateSnapshotRequest& request);

@@ -115,6 +115,11 @@ const NodeState* GetRoutablePrimary(const ChunkState& chunk) {
 
 Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVerifier& verifier,
                                              proto::OpenVolumeRequest request, PeerIdentity peer) {
+  if (request.has_user() && !request.user().supports_snapshots()) {
+    co_return Status(
+        StatusCode::kUnsupportedVersion,
+        "the controllers refuse a client of release 0.2.0; upgrade it to 0.3.0 or later");
+  }
   std::optional<std::string> snapshot_name;
   if (const size_t separator = request.name().find('@'); separator != std::string::npos) {
     if (request.as_writer()) {
@@ -149,12 +154,6 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVeri
     CLEAT_CO_ASSIGN_OR_RETURN(snapshot, FindCompleteSnapshot(volume->record, *snapshot_name));
   } else {
     CLEAT_CO_RETURN_IF_ERROR(CheckImportAllowsOpen(volume->record, request.is_importer()));
-  }
-  if (request.as_writer() && volume->record.snapshot_id() != 0 &&
-      !request.user().supports_snapshots()) {
-    co_return Status(StatusCode::kUnsupportedVersion,
-                     "volume {} has had snapshots, so its writer needs release 0.3.0 or later",
-                     request.name());
   }
   if (request.has_user()) {
     context.volume_users.Record(volume->GetId(), request.user(), peer, context.Now());

@@ -36,7 +36,6 @@ void AddOpenWriter(proto::VolumeRecord& volume, const proto::VolumeUser& user,
   proto::OpenWriter& writer = *writers.Add();
   writer.set_handle_id(user.handle_id());
   writer.set_writer_epoch(writer_epoch);
-  writer.set_supports_snapshots(user.supports_snapshots());
   writer.set_description(DescribeUser(user, peer));
 }
 
@@ -44,7 +43,7 @@ bool UpdateOpenWriters(proto::VolumeRecord& volume, const proto::ReportUseReques
                        const PeerIdentity& peer) {
   auto& writers = *volume.mutable_open_writers();
   if (!report.is_closed()) {
-    // A client of an earlier release states its mode only in its description.
+    // A handle of release 0.2.0 that is still open states its mode only in its description.
     const bool is_writer =
         report.has_fenced() || report.user().description().starts_with("a writer ");
     const bool is_newest =
@@ -75,6 +74,7 @@ void VolumeUsers::Record(VolumeId volume, const proto::VolumeUser& user, const P
   }
   User& entry = users_[{volume.value, user.handle_id()}];
   entry.reported_at = now;
+  entry.is_supported = user.supports_snapshots();
   if (entry.description.empty()) entry.description = DescribeUser(user, peer);
 }
 
@@ -88,6 +88,18 @@ std::vector<std::string> VolumeUsers::List(VolumeId volume, Instant now) const {
         fmt::format("{}, last seen {} s ago", entry->second.description, age / 1s));
   }
   return descriptions;
+}
+
+std::string VolumeUsers::DescribeUnsupportedUsers(Instant now) const {
+  const auto is_unsupported = [now](const auto& entry) {
+    return !entry.second.is_supported && now - entry.second.reported_at < kExpiry;
+  };
+  const auto first = std::ranges::find_if(users_, is_unsupported);
+  if (first == users_.end()) return {};
+  return fmt::format(
+      "{} open handles run release 0.2.0, which can read wrong data, such as {}; upgrade and "
+      "restart those clients",
+      std::ranges::count_if(users_, is_unsupported), first->second.description);
 }
 
 }  // namespace cleat

@@ -31,11 +31,15 @@ class VolumeUsers {
   void Remove(VolumeId volume, uint64_t handle_id) { users_.erase({volume.value, handle_id}); }
   // Returns a printable description of each user of `volume`.
   std::vector<std::string> List(VolumeId volume, Instant now) const;
+  // Returns a warning about the handles of release 0.2.0 that opened before the controllers were
+  // upgraded, or an empty string.
+  std::string DescribeUnsupportedUsers(Instant now) const;
 
  private:
   struct User {
     std::string description;
     Instant reported_at;
+    bool is_supported = false;
   };
 
   absl::btree_map<std::pair<uint64_t, uint64_t>, User> users_;  // By volume ID and handle ID.

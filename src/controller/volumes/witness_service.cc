@@ -115,6 +115,14 @@ std::string DescribeWitnessWait(const VolumeState& volume, const ChunkState& chu
       node_name);
 }
 
+WitnessWait& StartWitnessWait(ChunkState& chunk, ReplicaId absent_id, Instant now) {
+  if (!chunk.witness_wait) chunk.witness_wait = std::make_unique<WitnessWait>(WitnessWait{now});
+  WitnessWait& wait = *chunk.witness_wait;
+  if (std::exchange(wait.absent_id, absent_id) != absent_id)
+    wait.lacks_acknowledged_records = false;
+  return wait;
+}
+
 }  // namespace
 
 bool IsAwaitedAsWitness(const NodeState& node) {
@@ -129,14 +137,6 @@ std::optional<uint8_t> FindLostRecordHolder(const ChunkState& chunk) {
   const bool has_lost_records =
       index && chunk.witness_wait->lacks_acknowledged_records && IsMemberLost(chunk, *index);
   return has_lost_records ? index : std::nullopt;
-}
-
-WitnessWait& StartWitnessWait(ChunkState& chunk, ReplicaId absent_id, Instant now) {
-  if (!chunk.witness_wait) chunk.witness_wait = std::make_unique<WitnessWait>(WitnessWait{now});
-  WitnessWait& wait = *chunk.witness_wait;
-  if (std::exchange(wait.absent_id, absent_id) != absent_id)
-    wait.lacks_acknowledged_records = false;
-  return wait;
 }
 
 void AnswerWitnessRequests(LeaderContext& context, const NodeState& node,

@@ -11,9 +11,6 @@ bool IsAwaitedAsWitness(const NodeState& node);
 // Returns the index of a lost member that alone had some acknowledged records.
 std::optional<uint8_t> FindLostRecordHolder(const ChunkState& chunk);
 
-// Records that `chunk` waits for the member `absent_id`, unless that is already known.
-WitnessWait& StartWitnessWait(ChunkState& chunk, ReplicaId absent_id, Instant now);
-
 // Records the witness requests in the last heartbeat of `node`, and answers those that it can.
 void AnswerWitnessRequests(LeaderContext& context, const NodeState& node,
                            proto::HeartbeatResponse& response);

@@ -56,14 +56,6 @@ class SnapshotTest : public ScenarioTest {
     return creation;
   }
 
-  Status OpenAsEarlierRelease() {
-    proto::OpenVolumeRequest request;
-    request.set_name(volume->name);
-    request.set_as_writer(true);
-    request.mutable_user()->set_handle_id(1);
-    return cluster->RunTask(GetAdministrator().Call(kOpenVolume, request)).status();
-  }
-
   Task<Result<proto::Snapshot>> StartImportGuard() {
     proto::CreateSnapshotRequest request;
     request.set_volume_name(volume->name);
@@ -347,15 +339,6 @@ TEST_F(ImportGuardTest, GuardSurvivesAForcedRecovery) {
   ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().Call(kForceRecovery, request)).status()));
   WaitUntilHealthy();
   EXPECT_EQ(OpenRoutes().code(), StatusCode::kConflict);
-}
-
-TEST_F(SnapshotTest, WriterOfAnEarlierReleaseAndSnapshotsExcludeEachOther) {
-  ASSERT_TRUE(IsOk(OpenAsEarlierRelease()));
-  EXPECT_EQ(cluster->RunTask(snapshots_->CreateSnapshot()).status().code(),
-            StatusCode::kUnsupportedVersion);
-  writer_ = &OpenClient(AccessMode::kWriter);
-  WriteAndCreateSnapshot();
-  EXPECT_EQ(OpenAsEarlierRelease().code(), StatusCode::kUnsupportedVersion);
 }
 
 }  // namespace

@@ -27,7 +27,7 @@ Task<Status> FakeClusterTest::Write(ByteRange range, Duration timeout) {
 }
 
 void FakeClusterTest::Answer(RequestId request_id, const Status& status) {
-  GetLatestCopy(request_id).responder.SendStatus(status);
+  GetLatestCopy(request_id).Answer(status);
   DeliverMessages();
 }
 
@@ -97,11 +97,11 @@ void FakeClusterTest::StartServer(size_t index) {
   };
   rpc.Serve(kWrite, record_write);
   rpc.Serve(kWriteFromReserve, [this](const Packet<WriteRequest>&, const Responder& responder) {
-    responder.SendStatus(has_reserve ? Status() : Status(StatusCode::kNoSpace));
+    AnswerWrite(responder, has_reserve ? Status() : Status(StatusCode::kNoSpace));
   });
   rpc.Serve(kDiscard, record_write);
   rpc.Serve(kFence, [this](const Packet<FenceRequest>& packet, const Responder& responder) {
-    responder.SendStatus(on_fence(packet.body));
+    AnswerWrite(responder, on_fence(packet.body));
   });
   rpc.Serve(kRead, [this](const Packet<ReadRequest>& packet, const Responder& responder) {
     if (on_read) on_read(packet.body, responder);

@@ -17,7 +17,14 @@
 namespace cleat {
 
 // One copy of a write or discard, as a chunkserver received it.
+inline void AnswerWrite(const Responder& responder, const Status& status) {
+  if (!status.ok()) return responder.SendStatus(status);
+  responder.SendResponse(Packet<WriteResponse>{{.epoch = 1}});
+}
+
 struct ReceivedWrite {
+  void Answer(const Status& status) const { AnswerWrite(responder, status); }
+
   size_t server_index = 0;
   WriteRequest request;
   std::vector<RequestId> depends_on;

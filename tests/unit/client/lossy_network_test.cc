@@ -41,7 +41,7 @@ class ReferencePrimary {
       applied_.insert(request.request_id);
       completed_below_ = std::max(completed_below_, request.completed_below);
     }
-    write.responder.SendStatus({});
+    write.Answer({});
     return true;
   }
 
@@ -88,12 +88,12 @@ class LossyScenario : public FakeClusterTest {
 
   void HandleWrite(const ReceivedWrite& write) {
     if (write.server_index != primary_index) {
-      write.responder.SendStatus(Status(StatusCode::kNotPrimary));
+      write.Answer(Status(StatusCode::kNotPrimary));
     } else if (random_() % 30 == 0) {
       refused_.insert(write.request.request_id);
-      write.responder.SendStatus(Status(StatusCode::kTooLarge));
+      write.Answer(Status(StatusCode::kTooLarge));
     } else if (random_() % 30 == 0) {
-      write.responder.SendStatus(Status(StatusCode::kNoSpace));
+      write.Answer(Status(StatusCode::kNoSpace));
     } else {
       primary_.Receive(write);
     }

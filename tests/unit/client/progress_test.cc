@@ -38,7 +38,7 @@ TEST_F(ProgressTest, WriteThatIsAlwaysLostIsRepeatedAndReported) {
 
 TEST_F(ProgressTest, OnlyRefusalsWithoutOverloadAreReported) {
   StatusCode code = StatusCode::kOverloaded;
-  on_write = [&](const ReceivedWrite& write) { write.responder.SendStatus(Status(code)); };
+  on_write = [&](const ReceivedWrite& write) { write.Answer(Status(code)); };
   const Task<Status> write = Write({0, 10});
   simulation.RunFor(20s);
   EXPECT_FALSE(IsPrimaryReported());
@@ -49,7 +49,7 @@ TEST_F(ProgressTest, OnlyRefusalsWithoutOverloadAreReported) {
 
 TEST_F(ProgressTest, WritesOnASlowLinkAreSentOnce) {
   simulation.GetNetwork().GetOptions().transfer_time_per_kib = 10ms;
-  on_write = [](const ReceivedWrite& write) { write.responder.SendStatus({}); };
+  on_write = [](const ReceivedWrite& write) { write.Answer({}); };
   for (uint64_t index = 0; index < 3; ++index) std::ignore = Write({index * kMiB, 128 * kKiB});
   EXPECT_TRUE(simulation.RunUntilDone(Write({kChunkBytes, 128 * kKiB})).ok());
   EXPECT_GT(simulation.GetTime(), 2 * kUnusableServerTimeout);
@@ -60,7 +60,7 @@ TEST_F(ProgressTest, WritesOnASlowLinkAreSentOnce) {
 
 TEST_F(ProgressTest, WriteThatBarelyAdvancesIsReportedAndContinues) {
   simulation.GetNetwork().GetOptions().transfer_time_per_kib = 40ms;
-  on_write = [](const ReceivedWrite& write) { write.responder.SendStatus({}); };
+  on_write = [](const ReceivedWrite& write) { write.Answer({}); };
   for (uint64_t index = 0; index < 10; ++index) std::ignore = Write({index * kMiB, 32 * kKiB});
   Task<Status> write = Write({kChunkBytes, 32 * kKiB});
   simulation.RunFor(3s);

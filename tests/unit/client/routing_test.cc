@@ -18,7 +18,7 @@ class RoutingTest : public FakeClusterTest {
   void AcceptWritesAtPrimary() {
     on_write = [this](const ReceivedWrite& write) {
       const bool is_primary = write.server_index == primary_index;
-      write.responder.SendStatus(is_primary ? Status() : Status(StatusCode::kNotPrimary));
+      write.Answer(is_primary ? Status() : Status(StatusCode::kNotPrimary));
     };
   }
 
@@ -97,9 +97,7 @@ TEST_F(RoutingTest, ServesWithoutControllers) {
 }
 
 TEST_F(RoutingTest, RefusingPrimaryGetsOneProbeAtATime) {
-  on_write = [](const ReceivedWrite& write) {
-    write.responder.SendStatus(Status(StatusCode::kUnavailable));
-  };
+  on_write = [](const ReceivedWrite& write) { write.Answer(Status(StatusCode::kUnavailable)); };
   for (uint64_t offset = 0; offset < 999; ++offset) std::ignore = Write({offset, 1});
   Task<Status> last = Write({999, 1});
   simulation.RunFor(1s);
@@ -112,7 +110,7 @@ TEST_F(RoutingTest, RequestsThatAreAlwaysRefusedDoNotStarveLaterOnes) {
   bool accepts_later_writes = false;
   on_write = [&](const ReceivedWrite& write) {
     const bool accepts = accepts_later_writes && write.request.request_id > 3;
-    write.responder.SendStatus(accepts ? Status() : Status(StatusCode::kUnavailable));
+    write.Answer(accepts ? Status() : Status(StatusCode::kUnavailable));
   };
   for (uint64_t offset = 0; offset < 999; ++offset) std::ignore = Write({offset, 1});
   Task<Status> last = Write({999, 1}, 1s);

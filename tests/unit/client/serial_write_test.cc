@@ -70,7 +70,7 @@ TEST_F(SerialWriteTest, BurstYieldsToCommitsUnlessTheBacklogIsSlow) {
     int page_count = has_commit ? -1 : 0;
     for (RequestId id = first_id; id < volume->GetNextRequestId(); ++id) {
       if (GetWorkClass(id) == WorkClass::kForeground) ++page_count;
-      GetLatestCopy(id).responder.SendStatus({});
+      GetLatestCopy(id).Answer({});
     }
     DeliverMessages();
     return page_count;

@@ -11,7 +11,7 @@ namespace {
 class ServerCredentialTest : public FakeClusterTest {
  protected:
   ServerCredentialTest() {
-    on_write = [](const ReceivedWrite& write) { write.responder.SendStatus({}); };
+    on_write = [](const ReceivedWrite& write) { write.Answer({}); };
   }
 
   // Controller 0, which answers as the leader, does not list the ID.

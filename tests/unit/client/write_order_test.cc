@@ -55,7 +55,7 @@ TEST_F(WriteOrderTest, HoldsWriteWithTooManyDependenciesAndItsDependents) {
 
 TEST_F(WriteOrderTest, HoldsWritesBeyondRequestSpan) {
   on_write = [](const ReceivedWrite& write) {
-    if (write.request.request_id != 1) write.responder.SendStatus({});
+    if (write.request.request_id != 1) write.Answer({});
   };
   for (uint64_t offset = 0; offset < kMaxRequestSpan + 2; ++offset)
     std::ignore = Write({offset, 1});
@@ -104,8 +104,8 @@ TEST_F(WriteOrderTest, DependentsOfRefusedWriteCarryCompletedBelowAboveIt) {
 TEST_F(WriteOrderTest, NoSpaceIsReportedWhileRetriesContinue) {
   bool is_full = true;
   on_write = [&](const ReceivedWrite& write) {
-    if (!is_full || write.payload.empty()) return write.responder.SendStatus({});
-    if (write.depends_on.empty()) write.responder.SendStatus(Status(StatusCode::kNoSpace));
+    if (!is_full || write.payload.empty()) return write.Answer({});
+    if (write.depends_on.empty()) write.Answer(Status(StatusCode::kNoSpace));
   };
   Task<Status> first = Write({0, 10});
   Task<Status> dependent = Write({0, 10});
@@ -122,7 +122,7 @@ TEST_F(WriteOrderTest, WriteSucceedsIfSpaceReturnsWithinFiveSeconds) {
   const Duration release_time = simulation.GetTime() + 4900ms;
   on_write = [&](const ReceivedWrite& write) {
     const bool is_full = simulation.GetTime() < release_time;
-    write.responder.SendStatus(is_full ? Status(StatusCode::kNoSpace) : Status());
+    write.Answer(is_full ? Status(StatusCode::kNoSpace) : Status());
   };
   EXPECT_EQ(WaitForCode(Write({0, 10})), StatusCode::kOk);
 }
@@ -137,7 +137,7 @@ class FullDiskTest : public WriteOrderTest {
         return;
       }
       const bool fits = !is_full || write.payload.empty();
-      write.responder.SendStatus(fits ? Status() : Status(StatusCode::kNoSpace));
+      write.Answer(fits ? Status() : Status(StatusCode::kNoSpace));
     };
   }
 
@@ -211,7 +211,7 @@ TEST_F(WriteOrderTest, SplitsAtChunkBoundary) {
   EXPECT_EQ(writes[1].payload.view(), "cde");
   Answer(1);
   EXPECT_FALSE(write.IsDone());
-  writes[0].responder.SendStatus({});
+  writes[0].Answer({});
   EXPECT_EQ(WaitForCode(std::move(write)), StatusCode::kOk);
 }
 
@@ -224,7 +224,7 @@ TEST_F(WriteOrderTest, WriteThatTimesOutAtTheLimitIsNeverSent) {
   Task<Status> queued = Write({kMiB, 1});
   EXPECT_EQ(WaitForCode(std::move(dropped)), StatusCode::kUnavailable);
   LoseWrites();
-  on_write = [](const ReceivedWrite& write) { write.responder.SendStatus({}); };
+  on_write = [](const ReceivedWrite& write) { write.Answer({}); };
   EXPECT_EQ(WaitForCode(std::move(queued)), StatusCode::kOk);
   EXPECT_THAT(TakeReceivedIds(), testing::Not(testing::Contains(dropped_id)));
   EXPECT_EQ(WaitForCode(volume->Retry(dropped_id)), StatusCode::kUnavailable);
@@ -238,7 +238,7 @@ TEST_F(WriteOrderTest, RetryThatTimesOutLeavesAQueuedWriteQueued) {
   Task<Status> queued = Write({kMiB, 1});
   EXPECT_EQ(WaitForCode(volume->Retry(queued_id, 10ms)), StatusCode::kTimeout);
   LoseWrites();
-  on_write = [](const ReceivedWrite& write) { write.responder.SendStatus({}); };
+  on_write = [](const ReceivedWrite& write) { write.Answer({}); };
   EXPECT_EQ(WaitForCode(std::move(queued)), StatusCode::kOk);
 }
 
@@ -263,7 +263,7 @@ class StalledChunkTest : public WriteOrderTest, public testing::WithParamInterfa
       const WriteRequest& request = write.request;
       if (is_stalled && request.chunk.index == GetParam()) return;
       if (request.chunk.index != GetParam()) healthy_chunk_requests.push_back(request);
-      write.responder.SendStatus({});
+      write.Answer({});
     };
     for (uint64_t offset = 0; offset < kMaxOutstandingBytes; offset += payload.size()) {
       std::ignore = volume->Write(GetParam() * kChunkBytes + kGiB + offset, payload, kNoTimeout);

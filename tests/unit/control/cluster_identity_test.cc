@@ -198,6 +198,7 @@ INSTANTIATE_TEST_SUITE_P(LostTransactions, EtcdRollbackTest, testing::Values(1, 
 TEST_F(ClusterIdentityTest, DiskFromACopyOfTheClusterIsRefusedAndFreezesNothing) {
   StartWithVolume(3, 3);
   proto::RegisterRequest request;
+  request.set_supports_snapshots(true);
   request.set_rack("rack0");
   request.set_address("copy:1");
   request.add_positions(0);
@@ -394,6 +395,7 @@ class ClonedDiskTest : public ClusterIdentityTest {
                                                          &proto::MetadataEntry::key)
                                            ->value()));
     proto::RegisterRequest request;
+    request.set_supports_snapshots(true);
     request.set_rack(record.rack());
     request.set_address(record.address());
     request.add_positions(0);

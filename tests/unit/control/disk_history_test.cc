@@ -325,6 +325,7 @@ TEST_F(DiskHistoryTest, MemberThatCrashesAfterEachRegistrationDelaysNoGrant) {
   const auto identity = simulation_.RunUntilDone(
       ReadCheckedFile(nodes_[2].machine->StartProcess({}).GetDisk(), "identity"));
   proto::RegisterRequest request;
+  request.set_supports_snapshots(true);
   ASSERT_TRUE(request.mutable_identity()->ParseFromString(*identity));
   request.set_rack(nodes_[2].rack);
   request.set_address("node2:1");
@@ -351,6 +352,7 @@ TEST_F(DiskHistoryTest, EarlierReleaseKeepsItsFormerDiskAndErasedDiskIsForgotten
   const auto register_disk = [&](uint64_t disk_id, uint64_t boot_count,
                                  uint64_t registered_boot_count, uint64_t erased_disk_id = 0) {
     proto::RegisterRequest request;
+    request.set_supports_snapshots(true);
     proto::DiskIdentity& identity = *request.mutable_identity();
     identity.set_node_name("n");
     identity.set_disk_id(disk_id);

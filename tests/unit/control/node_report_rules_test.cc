@@ -130,6 +130,7 @@ class NodeReportRulesTest : public ClusterTest {
       if (node.is_running) responder.SendResponse(Packet<proto::PeerPositions>{positions});
     });
     proto::RegisterRequest request;
+    request.set_supports_snapshots(true);
     proto::DiskIdentity& identity = *request.mutable_identity();
     identity.set_node_name(name);
     identity.set_disk_id(number);

@@ -51,7 +51,7 @@ class WitnessTest : public ClusterTest {
   }
 
   void RestartWithoutPrimary(const std::optional<DriveSnapshot>& backup_disk = std::nullopt) {
-    for (TestNode& node : nodes_) node.machine->LosePower();
+    for (TestNode* node : {primary_, backup_, lagging_}) node->machine->LosePower();
     if (backup_disk) backup_->machine->GetDrive().RestoreSnapshot(*backup_disk);
     StartNode(*backup_);
     StartNode(*lagging_);
@@ -73,6 +73,21 @@ class WitnessTest : public ClusterTest {
     proto::RemoveNodeRequest request;
     request.set_name(primary_->name);
     ASSERT_TRUE(Call(kRemoveNode, request).ok());
+  }
+
+  // It permits a removal, and is down before the first copy.
+  void AddUnusableSpareNode() {
+    TestNode& spare = AddNode("spare", "spare");
+    StartNode(spare);
+    ASSERT_TRUE(WaitUntil([&] { return GetClusterStatus().live_node_count() == 4; }));
+    spare.machine->LosePower();
+    simulation_.RunFor(5s);
+  }
+
+  void StartPlannedRemoval() {
+    AddUnusableSpareNode();
+    RemovePrimary();
+    simulation_.RunFor(2s);
   }
 
   void ExpectWaitForPrimary() {
@@ -221,6 +236,38 @@ TEST_F(WitnessTest, RemovalEndsTheWaitForADeadWriter) {
   EXPECT_EQ(ReadText(), std::nullopt);
   RemovePrimary();
   EXPECT_EQ(ReadText(5s), "new");
+}
+
+// K640
+TEST_F(WitnessTest, PlannedRemovalDoesNotEndTheWait) {
+  StartPlannedRemoval();
+  const DriveSnapshot rolled_back = WriteWithoutLaggingNode();
+  writer_machine_->LosePower();
+  RestartWithoutPrimary(rolled_back);
+  ExpectWaitForPrimary();
+}
+
+TEST_F(WitnessTest, RepeatedRemovalOfAStoppedNodeEndsTheWait) {
+  StartPlannedRemoval();
+  WriteWithoutLaggingNode();
+  writer_machine_->LosePower();
+  RestartWithoutPrimary();
+  EXPECT_EQ(ReadText(), std::nullopt);
+  RemovePrimary();
+  EXPECT_EQ(ReadText(5s), "new");
+}
+
+TEST_F(WitnessTest, NodeThatReturnsAfterItsRemovalIsNoLongerLost) {
+  AddUnusableSpareNode();
+  primary_->process->Pause();
+  simulation_.RunFor(5s);
+  RemovePrimary();
+  primary_->process->Resume();
+  simulation_.RunFor(5s);
+  const DriveSnapshot rolled_back = WriteWithoutLaggingNode();
+  writer_machine_->LosePower();
+  RestartWithoutPrimary(rolled_back);
+  ExpectWaitForPrimary();
 }
 
 TEST_F(WitnessTest, ProvenLossNeedsAForcedRecovery) {

@@ -1,8 +1,10 @@
-// M5 beside clients and chunkservers of release 0.2.0, which identify no acknowledged record.
+// Programs of release 0.2.0 are refused. M5 after the close of such a writer, which identified no
+// acknowledged record.
 
 #include <gmock/gmock.h>
 
 #include "chunkserver/peer_messages.h"
+#include "controller/metadata/metadata_keys.h"
 #include "rpc/client_messages.h"
 #include "rpc/heartbeat_methods.h"
 #include "rpc/routing_methods.h"
@@ -43,13 +45,13 @@ class WitnessUpgradeTest : public ClusterTest {
   }
 
   // Leaves "new" on the primary and the backup only. Returns the backup's disk from before that.
-  DriveSnapshot WriteAndCrash(bool closes_writer = true) {
+  DriveSnapshot WriteAndCrash() {
     lagging_->machine->LosePower();
     simulation_.RunFor(2s);
     DriveSnapshot snapshot = backup_->machine->GetDrive().TakeSnapshot();
     EXPECT_TRUE(WriteToEachChunk("new").ok());
     for (TestNode& node : nodes_) node.machine->LosePower();
-    if (closes_writer) CloseWithoutAcknowledgments();
+    CloseWithoutAcknowledgments();
     return snapshot;
   }
 
@@ -63,34 +65,25 @@ class WitnessUpgradeTest : public ClusterTest {
     simulation_.RunFor(1s);
   }
 
-  void OpenWriterWithUnidentifiedFence() {
-    simulation_.GetNetwork().SetFilter([](const auto&, const auto&, const Message& message) {
-      if (MatchResponse(message, kFence)) {
-        constexpr size_t kAddedBytes = sizeof(WriteResponse) - offsetof(WriteResponse, epoch);
-        std::string header(message.header.view());
-        std::fill(header.end() - kAddedBytes, header.end(), '\0');
-        const_cast<Message&>(message).header = Buffer::CopyFrom(header);
+  // Gives each `method` request the form that it has in release 0.2.0.
+  template <typename Request, typename Response>
+  void DowngradeRequests(Method<Request, Response> method, void (*downgrade)(Request&)) {
+    simulation_.GetNetwork().SetFilter([=](const auto&, const auto&, const Message& message) {
+      if (auto request = MatchMessage(message, method)) {
+        downgrade(request->body);
+        const_cast<Message&>(message).header = EncodeHeader(GetEnvelope(message), request->body);
       }
       return FilterAction::kDeliver;
     });
-    OpenWriter();
-    simulation_.GetNetwork().SetFilter(nullptr);
   }
 
-  // Gives the heartbeats of `nodes` the field that identifies release 0.2.0.
-  void StartAsOldChunkservers(const std::vector<TestNode*>& nodes) {
-    std::set<uint64_t> node_ids;
-    for (const TestNode* node : nodes) node_ids.insert(ComputeNodeId(node->name).value);
-    simulation_.GetNetwork().SetFilter([=, this](const auto&, const auto&, const Message& message) {
-      if (MatchMessage(message, kSeal)) ++seal_count_;
-      auto heartbeat = MatchMessage(message, kHeartbeat);
-      if (heartbeat && node_ids.contains(heartbeat->body.node_id())) {
-        heartbeat->body.mutable_stats()->set_stored_version(0);
-        const_cast<Message&>(message).header = EncodeHeader(GetEnvelope(message), heartbeat->body);
-      }
-      return FilterAction::kDeliver;
-    });
-    for (TestNode* node : nodes) StartNode(*node);
+  uint32_t ReadFormatVersion() {
+    proto::ClusterRecord cluster;
+    const proto::BackupPage page = *Call(kBackUpMetadata, {});
+    for (const proto::MetadataEntry& entry : page.entries()) {
+      if (entry.key() == kClusterKey) cluster.ParseFromString(entry.value());
+    }
+    return cluster.format_version();
   }
 
   void ExpectWaitUntilRemoval() {
@@ -103,7 +96,6 @@ class WitnessUpgradeTest : public ClusterTest {
     EXPECT_TRUE(EachChunkContains("new"));
   }
 
-  int seal_count_ = 0;
   TestNode* primary_ = nullptr;
   TestNode* backup_ = nullptr;
   TestNode* lagging_ = nullptr;
@@ -120,24 +112,6 @@ TEST_F(WitnessUpgradeTest, CopyWaitsForTheThirdMemberAcrossRestarts) {
   EXPECT_FALSE(IsReadable());
   StartNode(*primary_);
   EXPECT_TRUE(EachChunkContains("new"));
-}
-
-// A primary of release 0.2.0 waits for the third member only if a reply has this value.
-TEST_F(WitnessUpgradeTest, SealReplyOfACopyHasTrustValue2) {
-  WriteAndCrash();
-  std::set<int> trust_values;
-  simulation_.GetNetwork().SetFilter([&](const auto&, const auto&, const Message& message) {
-    if (const auto reply = MatchResponse(message, kSeal)) {
-      trust_values.insert(reply->payload.view().at(0));
-    }
-    return FilterAction::kDeliver;
-  });
-  for (TestNode* node : {backup_, lagging_}) {
-    node->machine->GetDrive().RestoreCopy(node->machine->GetDrive().TakeSnapshot());
-    StartNode(*node);
-  }
-  EXPECT_FALSE(IsReadable());
-  EXPECT_THAT(trust_values, testing::ElementsAre(2));
 }
 
 TEST_F(WitnessUpgradeTest, CopyVotesOnceItHasCaughtUp) {
@@ -178,7 +152,10 @@ TEST_F(WitnessUpgradeTest, RemovalEndsTheWaitForAClosedWriter) {
 
 TEST_F(WitnessUpgradeTest, CloseWithUnidentifiedAcknowledgmentsIsNoWitness) {
   ASSERT_TRUE(WriteToEachChunk("new").ok());
-  OpenWriterWithUnidentifiedFence();
+  DowngradeRequests(
+      kReportUse, +[](proto::ReportUseRequest& request) {
+        request.set_has_unidentified_acknowledgments(true);
+      });
   ReopenAsReader();
   for (TestNode* node : {primary_, backup_}) node->machine->LosePower();
   StartNode(*backup_);
@@ -196,40 +173,77 @@ TEST_F(WitnessUpgradeTest, UpgradedWriterIsAWitnessForItsPredecessor) {
   EXPECT_TRUE(EachChunkContains("new"));
 }
 
-TEST_F(WitnessUpgradeTest, OldChunkserverGetsNoGrantWithoutTheThirdMember) {
-  backup_->machine->GetDrive().RestoreSnapshot(WriteAndCrash(/*closes_writer=*/false));
-  StartAsOldChunkservers({backup_, lagging_});
-  EXPECT_FALSE(IsReadable());
-  EXPECT_EQ(seal_count_, 0);
-  StartNode(*primary_);
-  EXPECT_TRUE(EachChunkContains("new"));
+TEST_F(WitnessUpgradeTest, OldChunkserverCannotRegister) {
+  DowngradeRequests(
+      kRegister, +[](proto::RegisterRequest& request) { request.clear_supports_snapshots(); });
+  backup_->machine->LosePower();
+  StartNode(*backup_);
+  simulation_.RunFor(5s);
+  EXPECT_THAT(backup_->fatal_error.message(), HasSubstr("upgrade it to 0.3.0 or later"));
 }
 
-TEST_F(WitnessUpgradeTest, RemovalEndsTheWaitOfOldChunkservers) {
-  WriteAndCrash(/*closes_writer=*/false);
-  StartAsOldChunkservers({backup_, lagging_});
-  ExpectWaitUntilRemoval();
+TEST_F(WitnessUpgradeTest, RunningOldChunkserverIsStopped) {
+  DowngradeRequests(
+      kHeartbeat,
+      +[](proto::HeartbeatRequest& request) { request.mutable_stats()->set_stored_version(0); });
+  simulation_.RunFor(5s);
+  EXPECT_THAT(primary_->fatal_error.message(), HasSubstr("upgrade it to 0.3.0 or later"));
 }
 
-TEST_F(WitnessUpgradeTest, UpgradedChunkserverServesBesideAnOldOne) {
-  WriteAndCrash(/*closes_writer=*/false);
-  StartAsOldChunkservers({backup_});
-  StartNode(*lagging_);
-  EXPECT_TRUE(EachChunkContains("new"));
-}
-
-// K322, which tests/simulation/open_bugs.txt runs as an expected failure.
-TEST_F(WitnessUpgradeTest, DISABLED_WriterThatOpenedBeforeTheUpgradeIsAWitness) {
-  OpenWriterWithUnidentifiedFence();
-  for (TestNode& node : nodes_) {
-    node.machine->LosePower();
-    StartNode(node);
-    simulation_.RunFor(15s);
+TEST_F(WitnessUpgradeTest, OldClientCannotOpen) {
+  DowngradeRequests(
+      kOpenVolume, +[](proto::OpenVolumeRequest& request) {
+        request.mutable_user()->clear_supports_snapshots();
+      });
+  for (const AccessMode mode : {AccessMode::kReader, AccessMode::kWriter}) {
+    for (const std::string name : {"v", "v@snapshot"}) {
+      EXPECT_THAT(simulation_.RunUntilDone(client_->OpenVolume(name, mode)).status().message(),
+                  HasSubstr("upgrade it to 0.3.0 or later"));
+    }
   }
-  TestNode& restarted = GetBackup();
-  for (TestNode* node : {&GetPrimary(), &restarted}) node->machine->LosePower();
-  StartNode(restarted);
-  EXPECT_TRUE(IsReadable()) << "the merge waited for the third member";
+  EXPECT_TRUE(WriteToEachChunk("new").ok());
+}
+
+TEST_F(WitnessUpgradeTest, StatusNamesAnOpenHandleOfAnOldClient) {
+  EXPECT_EQ(GetStatusText().find("0.2.0"), std::string::npos);
+  DowngradeRequests(
+      kReportUse, +[](proto::ReportUseRequest& request) {
+        request.mutable_user()->clear_supports_snapshots();
+      });
+  simulation_.RunFor(kUseReportInterval + 1s);
+  EXPECT_THAT(GetStatusText(), HasSubstr("1 open handles run release 0.2.0"));
+}
+
+TEST_F(WitnessUpgradeTest, ClientRefusesTheAcknowledgmentOfAnOldPrimary) {
+  simulation_.GetNetwork().SetFilter([](const auto&, const auto&, const Message& message) {
+    if (MatchResponse(message, kFence)) {
+      constexpr size_t kAddedBytes = sizeof(WriteResponse) - offsetof(WriteResponse, epoch);
+      std::string header(message.header.view());
+      std::fill(header.end() - kAddedBytes, header.end(), '\0');
+      const_cast<Message&>(message).header = Buffer::CopyFrom(header);
+    }
+    return FilterAction::kDeliver;
+  });
+  EXPECT_EQ(simulation_.RunUntilDone(client_->OpenVolume("v", AccessMode::kWriter)).status().code(),
+            StatusCode::kUnsupportedVersion);
+}
+
+TEST_F(WitnessUpgradeTest, RestoreOfAnOldBackupKeepsTheFormat) {
+  EXPECT_EQ(ReadFormatVersion(), 3);
+  proto::RestoreRequest request;
+  *request.mutable_entries() = Call(kBackUpMetadata, {})->entries();
+  for (proto::MetadataEntry& entry : *request.mutable_entries()) {
+    // ClusterRecord.format_version is field 2, and the last value of a field counts.
+    if (entry.key() == kClusterKey) entry.mutable_value()->append("\x10\x01");
+  }
+  for (const TestNode& node : nodes_) request.add_node_names(node.name);
+  request.set_request_token(1);
+  request.set_overwrite(true);
+  request.set_is_last_page(true);
+  request.set_unix_time_seconds(1'800'000'000);
+  ASSERT_TRUE(Call(kRestoreMetadata, request).ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+  EXPECT_EQ(ReadFormatVersion(), 3);
 }
 
 }  // namespace

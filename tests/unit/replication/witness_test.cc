@@ -30,18 +30,9 @@ TEST(AcknowledgedRecordsTest, KeepsOnlyTheLatestEpoch) {
 
 TEST(AcknowledgedRecordsTest, RefusesAcknowledgmentFromBelowASealedEpoch) {
   AcknowledgedRecords records;
-  EXPECT_TRUE(records.SealEpoch(2));
+  records.SealEpoch(2);
   EXPECT_FALSE(records.AddAcknowledgment({1, 1, 1}));
   EXPECT_TRUE(records.AddAcknowledgment({2, 1, 1}));
-}
-
-TEST(AcknowledgedRecordsTest, IsIncompleteUntilAnEpochAfterAnUnidentifiedAcknowledgment) {
-  AcknowledgedRecords records;
-  EXPECT_TRUE(records.AddAcknowledgment({1, 1, 1}));
-  records.AddUnidentifiedAcknowledgment(2);
-  EXPECT_FALSE(records.SealEpoch(3));
-  EXPECT_TRUE(records.AddAcknowledgment({3, 3, 3}));
-  EXPECT_TRUE(records.SealEpoch(4));
 }
 
 TEST(HasAcknowledgedRecordsTest, AllowsOnlyGapsThatWereNotAcknowledged) {
