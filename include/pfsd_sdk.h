@@ -2,7 +2,8 @@
  *
  * The calls behave as their POSIX namesakes: they return -1 or NULL and set `errno`. A path is
  * /VOLUME/PATH, and cleat_file.h has the guarantees. Every function is thread-safe. A child
- * inherits the mounts and open files of its parent, and has its own file positions. */
+ * inherits the mounts and open files of its parent, and has its own file positions.
+ * pthread_cancel takes effect only at the start of a call on a path or an open file. */
 
 #ifndef CLEAT_PFSD_SDK_H_
 #define CLEAT_PFSD_SDK_H_

@@ -2,6 +2,7 @@
  *
  * Threads: every function may be called from any thread, concurrently, except that a handle must
  * not be in use by another call while it is closed or destroyed. Handles do not survive fork().
+ * No function is a cancellation point: pthread_cancel takes effect after it has returned.
  * The library installs no signal handler, raises no signal and never exits the process.
  *
  * Ranges: offsets and lengths are in bytes and need no alignment. A request within one chunk is

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <thread>
 
+#include "base/cancellation_guard.h"
 #include "base/check.h"
 #include "base/units.h"
 
@@ -20,6 +21,7 @@ constinit std::atomic<int> pending_fork_count = 0;
 constinit std::atomic<bool> is_blocked_until_exit = false;
 
 void PrepareFork() {
+  const CancellationGuard cancellation_guard;
   ++pending_fork_count;
   for (int count = 0;
        !is_blocked_until_exit && !guard_count.compare_exchange_strong(count, kForking); count = 0) {

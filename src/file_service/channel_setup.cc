@@ -90,7 +90,10 @@ void SendAttachReply(int socket_fd, AttachReply reply, int memory_fd) {
 }
 
 void SendNotification(int socket_fd) {
-  if (send(socket_fd, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL) < 0) shutdown(socket_fd, SHUT_RDWR);
+  // After EPIPE, the peer closes the socket itself. A daemon that stops sends its replies first.
+  if (send(socket_fd, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL) < 0 && errno != EPIPE) {
+    shutdown(socket_fd, SHUT_RDWR);
+  }
 }
 
 Errno ReceiveAttachReply(int socket_fd, AttachReply& reply, UniqueFd& memory_fd) {

@@ -61,11 +61,12 @@ enum class Operation : uint32_t {  // NOLINT(performance-enum-size)
   // The following ones have a handle.
   kClose,
   kSync,
-  kStatFile,       // -> struct stat
-  kRead,           // range.offset -> value: the length; the bytes
-  kWrite,          // range.offset, the bytes -> value: their end offset
-  kTruncate,       // range.offset
-  kAllocate,       // range, mode
+  kStatFile,  // -> struct stat
+  kRead,      // range.offset -> value: the length; the bytes
+  kWrite,     // range.offset, the bytes -> value: their end offset
+  kTruncate,  // range.offset
+  kAllocate,  // range, mode
+  // An empty name lists the directory at one instant. Each further call returns the next part.
   kListDirectory,  // the preceding name, as a path -> value: a length; DirectoryEntryHeaders
 };
 

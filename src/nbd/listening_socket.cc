@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <sys/un.h>
 
+#include <thread>
+
 #include "io/net/socket.h"
 #include "nbd/socket_stream.h"
 
@@ -14,6 +16,8 @@ namespace {
 constexpr size_t kMaxPathBytes = sizeof(sockaddr_un::sun_path) - 1;
 // Unlike Cleat's own clients, an NBD client cannot resume a connection, so this is generous.
 constexpr int kTcpUserTimeoutMs = 120'000;
+constexpr int kMaxProbeCount = 20;
+constexpr Duration kProbeInterval = 100ms;
 
 SocketAddress MakeUnixAddress(const std::string& path) {
   SocketAddress address{.length = sizeof(sockaddr_un)};
@@ -43,10 +47,15 @@ Status RemoveAbandonedSocket(const std::string& path) {
   if (!S_ISSOCK(attributes.st_mode)) {
     return {StatusCode::kAlreadyExists, "{} exists and is not a socket", path};
   }
-  CLEAT_ASSIGN_OR_RETURN(const UniqueFd probe, CreateUnixSocket());
+  // The kernel closes a killed process's socket only once it has cancelled its io_uring requests.
   const SocketAddress address = MakeUnixAddress(path);
-  if (connect(probe.get(), address.get(), address.length) == 0 || errno != ECONNREFUSED) {
-    return {StatusCode::kAlreadyExists, "socket {} is in use by another process", path};
+  for (int probe_count = 1;; ++probe_count) {
+    CLEAT_ASSIGN_OR_RETURN(const UniqueFd probe, CreateUnixSocket());
+    if (connect(probe.get(), address.get(), address.length) != 0 && errno == ECONNREFUSED) break;
+    if (probe_count == kMaxProbeCount) {
+      return {StatusCode::kAlreadyExists, "socket {} is in use by another process", path};
+    }
+    std::this_thread::sleep_for(kProbeInterval);
   }
   return unlink(path.c_str()) == 0 ? Status() : Status::FromErrno(errno, "remove " + path);
 }

@@ -4,6 +4,7 @@
 #include <cstdio>
 #include <cstring>
 
+#include "base/cancellation_guard.h"
 #include "pfsd/process_table.h"
 
 namespace cleat::pfsd {
@@ -25,6 +26,7 @@ struct DirectoryStream {
 // Turns the Errno of `function` into 0, or into -1 and `errno`. Success leaves `errno` unchanged.
 template <typename Function>
 int ReportErrno(Function function) {
+  const CancellationGuard cancellation_guard;
   const int previous_errno = errno;
   const Errno error = file_service::CatchOutOfMemory(function);
   errno = error == 0 ? previous_errno : file_service::ToPublicErrno(error);
@@ -43,6 +45,7 @@ Errno SplitPath(const char*& path, AttachmentPointer& attachment) {
 
 template <typename Function>
 int RunOnPath(const char* path, Function function) {
+  pthread_testcancel();
   return ReportErrno([&] {
     AttachmentPointer attachment;
     const Errno error = SplitPath(path, attachment);
@@ -67,6 +70,7 @@ int RunOnMount(const char* volume_name, Function function) {
 // `function` returns a Reply, whose `value` is the result.
 template <typename Function>
 ssize_t RunOnDescriptor(int fd, Function function) {
+  pthread_testcancel();  // As the POSIX namesakes, but only before the call has any effect.
   Reply reply;
   const int result = ReportErrno([&] {
     const std::shared_ptr<Descriptor> descriptor = FindDescriptor(fd);

@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "base/allocation_failure.h"
+#include "base/cancellation_guard.h"
 #include "base/check.h"
 #include "base/fork_guard.h"
 #include "base/memory_reserve.h"
@@ -37,6 +38,12 @@ namespace {
 static_assert(CLEAT_CHUNK_BYTES == kChunkBytes && CLEAT_MAX_REQUEST_BYTES == kMaxRequestBytes);
 static_assert(std::chrono::microseconds(CLEAT_DEFAULT_TIMEOUT_US) == kDefaultRequestTimeout);
 static_assert(CLEAT_MAX_SNAPSHOTS == kMaxSnapshotsPerVolume);
+
+// Spans one call of the API.
+struct CallScope {
+  CancellationGuard cancellation_guard;
+  MemoryReserve::Scope reserve;
+};
 
 struct ThreadState {
   std::string error_message;
@@ -232,29 +239,30 @@ void SetErrorMessage(std::string_view message) { GetThreadState().error_message 
 using namespace cleat;
 
 const char* cleat_get_error_message() {
-  const MemoryReserve::Scope reserve;
+  const CallScope scope;
   return GetThreadState().error_message.c_str();
 }
 
 void cleat_set_spin_limit(uint32_t limit_us) { SetSpinLimit(std::chrono::microseconds(limit_us)); }
 
 cleat_status cleat_connect(const char* config_path, cleat_client** client) {
+  const CancellationGuard cancellation_guard;
   return ReportStatus(CatchAllocationFailure([&] { return Connect(config_path, client); }));
 }
 
 void cleat_disconnect(cleat_client* client) {
-  const MemoryReserve::Scope reserve;
+  const CallScope scope;
   DeleteHandle(client);
 }
 
 cleat_status cleat_open(cleat_client* client, const char* name, cleat_open_mode mode,
                         int64_t timeout_us, cleat_volume** volume) {
-  const MemoryReserve::Scope reserve;
+  const CallScope scope;
   return ReportStatus(Open(client, name, mode, ToDuration(timeout_us), volume));
 }
 
 void cleat_close(cleat_volume* volume) {
-  const MemoryReserve::Scope reserve;
+  const CallScope scope;
   if (volume != nullptr && ForkGuard::IsBlockedUntilExit()) volume->shared.CloseVolume();
   DeleteHandle(volume);
 }
@@ -264,13 +272,13 @@ void cleat_set_timeout(cleat_volume* volume, int64_t timeout_us) {
 }
 
 cleat_status cleat_get_size(cleat_volume* volume, uint64_t* size_bytes) {
-  const MemoryReserve::Scope reserve;
+  const CallScope scope;
   return ReportStatus(GetSize(volume, size_bytes));
 }
 
 cleat_status cleat_create_snapshot(cleat_client* client, const char* volume_name, const char* name,
                                    int64_t timeout_us) {
-  const MemoryReserve::Scope reserve;
+  const CallScope scope;
   if (name == nullptr) return ReportStatus(CheckNotNull(name, "name"));
   const auto create = [&](ControllerClient& controllers) {
     const uint64_t identity = client->thread->GetIoThread().GetRuntime().random() | 1;
@@ -283,14 +291,14 @@ cleat_status cleat_create_snapshot(cleat_client* client, const char* volume_name
 
 cleat_status cleat_list_snapshots(cleat_client* client, const char* volume_name, int64_t timeout_us,
                                   cleat_snapshot_info* snapshots, size_t capacity, size_t* count) {
-  const MemoryReserve::Scope reserve;
+  const CallScope scope;
   return ReportStatus(
       CopySnapshotList(client, volume_name, ToDuration(timeout_us), snapshots, capacity, count));
 }
 
 cleat_status cleat_delete_snapshot(cleat_client* client, const char* volume_name, const char* name,
                                    int64_t timeout_us) {
-  const MemoryReserve::Scope reserve;
+  const CallScope scope;
   if (name == nullptr) return ReportStatus(CheckNotNull(name, "name"));
   return ReportStatus(
       CallAboutVolume<Status>(client, volume_name, [&](ControllerClient& controllers) {
@@ -301,7 +309,7 @@ cleat_status cleat_delete_snapshot(cleat_client* client, const char* volume_name
 cleat_status cleat_clone_volume(cleat_client* client, const char* volume_name,
                                 const char* snapshot_name, const char* clone_name,
                                 int64_t timeout_us) {
-  const MemoryReserve::Scope reserve;
+  const CallScope scope;
   if (snapshot_name == nullptr) return ReportStatus(CheckNotNull(snapshot_name, "snapshot_name"));
   if (clone_name == nullptr) return ReportStatus(CheckNotNull(clone_name, "clone_name"));
   const auto clone = [&](ControllerClient& controllers) {
@@ -314,70 +322,71 @@ cleat_status cleat_clone_volume(cleat_client* client, const char* volume_name,
 }
 
 cleat_status cleat_read(cleat_volume* volume, uint64_t offset, void* data, size_t length) {
-  const MemoryReserve::Scope reserve;
+  const CallScope scope;
   return ReportStatus(ExecuteAndWait(volume, MakeRead(offset, data, length), nullptr));
 }
 
 cleat_status cleat_write(cleat_volume* volume, uint64_t offset, const void* data, size_t length,
                          uint64_t* request_id) {
-  const MemoryReserve::Scope reserve;
+  const CallScope scope;
   return ReportStatus(ExecuteAndWait(volume, MakeWrite(offset, data, length), request_id));
 }
 
 cleat_status cleat_discard(cleat_volume* volume, uint64_t offset, uint64_t length,
                            uint64_t* request_id) {
-  const MemoryReserve::Scope reserve;
+  const CallScope scope;
   return ReportStatus(ExecuteAndWait(volume, MakeDiscard(offset, length), request_id));
 }
 
 cleat_status cleat_retry(cleat_volume* volume, uint64_t request_id) {
-  const MemoryReserve::Scope reserve;
+  const CallScope scope;
   return ReportStatus(ExecuteAndWait(volume, MakeRetry(request_id), nullptr));
 }
 
 cleat_status cleat_create_queue(size_t depth, cleat_queue** queue) {
-  const MemoryReserve::Scope reserve;
+  const CallScope scope;
   return ReportStatus(CreateQueue(depth, queue));
 }
 
 void cleat_destroy_queue(cleat_queue* queue) {
-  const MemoryReserve::Scope reserve;
+  const CallScope scope;
   delete queue;
 }
 
 int cleat_get_queue_fd(cleat_queue* queue) {
+  const CancellationGuard cancellation_guard;
   return queue == nullptr ? -1 : queue->shared->GetDescriptor();
 }
 
 size_t cleat_poll(cleat_queue* queue, cleat_completion* completions, size_t capacity,
                   int64_t timeout_us) {
-  const MemoryReserve::Scope reserve;
+  const CallScope scope;
   if (queue == nullptr || completions == nullptr || capacity == 0) return 0;
   return Poll(*queue, {completions, capacity}, ToDuration(timeout_us));
 }
 
 cleat_status cleat_submit_read(cleat_volume* volume, cleat_queue* queue, uint64_t offset,
                                void* data, size_t length, void* user_data) {
-  const MemoryReserve::Scope reserve;
+  const CallScope scope;
   return ReportStatus(Submit(volume, queue, MakeRead(offset, data, length, user_data), nullptr));
 }
 
 cleat_status cleat_submit_write(cleat_volume* volume, cleat_queue* queue, uint64_t offset,
                                 const void* data, size_t length, void* user_data,
                                 uint64_t* request_id) {
-  const MemoryReserve::Scope reserve;
+  const CallScope scope;
   return ReportStatus(
       Submit(volume, queue, MakeWrite(offset, data, length, user_data), request_id));
 }
 
 cleat_status cleat_submit_discard(cleat_volume* volume, cleat_queue* queue, uint64_t offset,
                                   uint64_t length, void* user_data, uint64_t* request_id) {
-  const MemoryReserve::Scope reserve;
+  const CallScope scope;
   return ReportStatus(Submit(volume, queue, MakeDiscard(offset, length, user_data), request_id));
 }
 
 cleat_status cleat_submit_retry(cleat_volume* volume, cleat_queue* queue, uint64_t request_id,
                                 void* user_data) {
-  const MemoryReserve::Scope reserve;
+  const CallScope scope;
   return ReportStatus(Submit(volume, queue, MakeRetry(request_id, user_data), nullptr));
 }

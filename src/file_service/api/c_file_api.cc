@@ -1,5 +1,6 @@
 #include <cleat/cleat_file.h>
 
+#include "base/cancellation_guard.h"
 #include "base/status.h"
 #include "client/api/c_api_support.h"
 #include "file_service/client/file_queue.h"
@@ -82,6 +83,7 @@ const char* GetPath(const cleat_file* file) { return file == nullptr ? "" : file
 template <typename Function>
 cleat_status RunCall(const char* action, const char* path,
                      std::initializer_list<RequiredParameter> parameters, Function function) {
+  const CancellationGuard cancellation_guard;
   const auto* missing = std::ranges::find(parameters, nullptr, &RequiredParameter::pointer);
   const Errno error = missing == parameters.end() ? CatchOutOfMemory(function) : EINVAL;
   if (error == 0) return CLEAT_OK;
@@ -111,6 +113,12 @@ cleat_status CreateHandle(const char* action, const char* path,
   });
 }
 
+template <typename Handle>
+void DeleteHandle(Handle* handle) {
+  const CancellationGuard cancellation_guard;
+  delete handle;
+}
+
 cleat_status RunPathCall(const char* action, cleat_filesystem* filesystem, Operation operation,
                          const char* path, uint32_t mode = 0) {
   return RunCall(action, path, {{"filesystem", filesystem}, {"path", path}},
@@ -134,7 +142,7 @@ cleat_status cleat_attach_filesystem(const char* socket_path, cleat_open_mode mo
       attach);
 }
 
-void cleat_detach_filesystem(cleat_filesystem* filesystem) { delete filesystem; }
+void cleat_detach_filesystem(cleat_filesystem* filesystem) { DeleteHandle(filesystem); }
 
 cleat_status cleat_promote_filesystem(cleat_filesystem* filesystem) {
   return RunCall("promote", "the file system", {{"filesystem", filesystem}},
@@ -206,7 +214,7 @@ cleat_status cleat_open_file(cleat_filesystem* filesystem, const char* path, int
       open_file);
 }
 
-void cleat_close_file(cleat_file* file) { delete file; }
+void cleat_close_file(cleat_file* file) { DeleteHandle(file); }
 
 cleat_status cleat_stat_file(cleat_file* file, struct stat* attributes) {
   return RunCall("stat", GetPath(file), {{"file", file}, {"attributes", attributes}},
@@ -256,15 +264,17 @@ cleat_status cleat_create_file_queue(cleat_filesystem* filesystem, size_t depth,
                       create_queue);
 }
 
-void cleat_destroy_file_queue(cleat_file_queue* queue) { delete queue; }
+void cleat_destroy_file_queue(cleat_file_queue* queue) { DeleteHandle(queue); }
 
 int cleat_get_file_queue_fd(cleat_file_queue* queue) {
+  const cleat::CancellationGuard cancellation_guard;
   return queue == nullptr ? -1 : queue->GetDescriptor();
 }
 
 size_t cleat_poll_file_queue(cleat_file_queue* queue, cleat_file_completion* completions,
                              size_t capacity, int64_t timeout_us) {
   if (queue == nullptr || completions == nullptr || capacity == 0) return 0;
+  const cleat::CancellationGuard cancellation_guard;
   size_t count = 0;
   const auto store_completion = [&](void* user_data, Errno error, size_t length) {
     completions[count++] = {user_data, length, ConvertToStatus(error), ToPublicErrno(error)};

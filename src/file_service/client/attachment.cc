@@ -24,6 +24,7 @@ Errno Attachment::Attach(std::string socket_path, bool is_writer) {
 Attachment::Channels Attachment::StartSessionIfForked() {
   if (std::exchange(fork_generation_, GetForkGeneration()) == GetForkGeneration()) return {};
   session_id_ = GenerateRandomId();
+  channel_count_ = 0;
   return std::exchange(idle_channels_, {});
 }
 
@@ -41,24 +42,49 @@ Errno Attachment::ConnectChannel(ClientChannel& channel, uint32_t depth) {
   return daemon_id == daemon_id_ ? 0 : kDisconnectedError;  // L5
 }
 
-Reply Attachment::CallDaemon(Request request, std::string_view input, std::span<char> output) {
-  request.is_read_only = IsReadOnly();
-  request.data_range = {0, std::max(input.size(), output.size())};
-  if (request.data_range.length > kChannelDataBytes) return {EMSGSIZE};
-  Channels inherited_channels;
-  std::unique_ptr<ClientChannel> channel;
-  {
-    const auto lock = LockProcessState();
+Errno Attachment::BorrowChannel(std::unique_ptr<ClientChannel>& channel) {
+  for (Errno connect_error = 0;;) {
+    const uint32_t return_count = return_count_;
+    Channels inherited_channels;
+    auto lock = LockProcessState();
     inherited_channels = StartSessionIfForked();
     if (!idle_channels_.empty()) {
       channel = std::move(idle_channels_.back());
       idle_channels_.pop_back();
+      return 0;
     }
+    if (connect_error != 0 && channel_count_ == 0) return connect_error;
+    lock.unlock();
+    if (connect_error != 0) {  // As after setuid or chroot, or without a free descriptor.
+      return_count_.wait(return_count);
+      continue;
+    }
+    auto new_channel = std::make_unique<ClientChannel>();
+    connect_error = ConnectChannel(*new_channel, /*depth=*/1);
+    if (connect_error != 0) continue;
+    const auto count_lock = LockProcessState();
+    idle_channels_.reserve(channel_count_ + 1);  // So that its return cannot fail.
+    ++channel_count_;
+    channel = std::move(new_channel);
+    return 0;
   }
-  if (!channel) {
-    channel = std::make_unique<ClientChannel>();
-    if (const Errno error = ConnectChannel(*channel, /*depth=*/1)) return {error};
+}
+
+void Attachment::ReturnChannel(std::unique_ptr<ClientChannel> channel) {
+  {
+    const auto lock = LockProcessState();
+    idle_channels_.push_back(std::move(channel));
   }
+  ++return_count_;
+  return_count_.notify_all();
+}
+
+Reply Attachment::CallDaemon(Request request, std::string_view input, std::span<char> output) {
+  request.is_read_only = IsReadOnly();
+  request.data_range = {0, std::max(input.size(), output.size())};
+  if (request.data_range.length > kChannelDataBytes) return {EMSGSIZE};
+  std::unique_ptr<ClientChannel> channel;
+  if (const Errno error = BorrowChannel(channel)) return {error};
   std::ranges::copy(input, channel->GetData().data());
   channel->SendRequest(request);
   channel->WaitForReply(kNoTimeout);
@@ -69,8 +95,7 @@ Reply Attachment::CallDaemon(Request request, std::string_view input, std::span<
     const size_t length = has_length ? std::min(reply.value, output.size()) : output.size();
     std::ranges::copy(channel->GetData().first(length), output.data());
   }
-  const auto lock = LockProcessState();
-  idle_channels_.push_back(std::move(channel));
+  ReturnChannel(std::move(channel));
   return reply;
 }
 

@@ -51,15 +51,20 @@ class Attachment {
   // Requires LockProcessState. In a new child, starts its session, and returns the channels of the
   // parent, to be destroyed after the unlock.
   Channels StartSessionIfForked();
+  // Waits for another call's channel if none is idle, and no further one can be connected.
+  Errno BorrowChannel(std::unique_ptr<ClientChannel>& channel);
+  void ReturnChannel(std::unique_ptr<ClientChannel> channel);
 
   std::string socket_path_;
   RandomId daemon_id_{};
   std::shared_ptr<std::atomic<bool>> is_writer_;  // In memory that children share.
+  std::atomic<uint32_t> return_count_ = 0;
 
   // Guarded by LockProcessState.
   uint64_t fork_generation_ = 0;
   RandomId session_id_{};
-  Channels idle_channels_;  // Never closed, because the session ends with its last channel.
+  Channels idle_channels_;    // Never closed, because the session ends with its last channel.
+  size_t channel_count_ = 0;  // Idle or borrowed.
 };
 
 }  // namespace cleat::file_service

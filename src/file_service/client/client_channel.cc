@@ -56,7 +56,10 @@ void ClientChannel::PollSocket(Duration timeout) {
 }
 
 std::optional<Reply> ClientChannel::TakeReply() {
-  if (!HasReply()) return std::nullopt;
+  if (!HasReply()) {
+    has_abandoned_requests_ = is_disconnected_;
+    return std::nullopt;
+  }
   return memory_->rings.replies.entries[reply_count_++ % depth_];
 }
 

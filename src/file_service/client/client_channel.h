@@ -25,6 +25,7 @@ class ClientChannel {
 
   // Returns when there is a reply, the daemon has ended, or `timeout` has elapsed.
   void WaitForReply(Duration timeout);
+  // Once it has found no reply on a disconnected channel, it never returns one.
   std::optional<Reply> TakeReply();
   // Until the next TakeReply, makes the socket readable exactly if there is a reply.
   void RequestNotification();
@@ -32,13 +33,16 @@ class ClientChannel {
  private:
   using TimePoint = std::chrono::steady_clock::time_point;
 
-  bool HasReply() const { return memory_->rings.replies.entry_count != reply_count_; }
+  bool HasReply() const {
+    return !has_abandoned_requests_ && memory_->rings.replies.entry_count != reply_count_;
+  }
   void PollSocket(Duration timeout);
 
   ProcessSocket socket_;
   std::shared_ptr<ChannelMemory> memory_;
   uint32_t depth_ = 0;
   std::atomic<bool> is_disconnected_ = false;
+  bool has_abandoned_requests_ = false;
   uint64_t request_count_ = 0;
   uint64_t reply_count_ = 0;
   size_t notification_count_ = 0;  // Bytes that the daemon has sent, or is about to send.

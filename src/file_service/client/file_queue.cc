@@ -35,13 +35,14 @@ Errno FileQueue::Submit(ClientFile& file, const Transfer& transfer) {
   free_data_ranges_.Erase(data_range);
   const size_t index = free_slot_indexes_.back();
   free_slot_indexes_.pop_back();
-  slots_[index] = {/*is_used=*/true, transfer, data_range};
   if (transfer.operation == Operation::kWrite) {
     lock.unlock();
     std::copy_n(static_cast<const char*>(transfer.write_source), length,
                 channel_.GetData().data() + data_range.offset);
     lock = LockWithSpinning(send_mutex_);
   }
+  // Only now, or a disconnection could complete the request while its source is being copied.
+  slots_[index] = {/*is_used=*/true, transfer, data_range};
   channel_.SendRequest({.tag = index,
                         .operation = transfer.operation,
                         .is_read_only = attachment_->IsReadOnly(),

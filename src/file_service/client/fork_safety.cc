@@ -7,6 +7,7 @@
 #include <set>
 #include <utility>
 
+#include "base/cancellation_guard.h"
 #include "base/check.h"
 #include "base/spin_lock.h"
 
@@ -23,6 +24,7 @@ std::set<int*>& GetProcessSocketFds() {
 }
 
 void CloseSocketsInChild() {
+  const CancellationGuard cancellation_guard;
   ++fork_generation;
   for (int* fd : GetProcessSocketFds()) {
     if (*fd >= 0) close(std::exchange(*fd, -1));

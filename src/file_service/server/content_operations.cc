@@ -29,6 +29,17 @@ Task<> ContentOperations::CopyInSlices(std::string_view source, char* destinatio
 Task<Reply> ContentOperations::Read(InodeNumber number, uint64_t offset, Buffer shared_data) {
   const ByteRange range = {std::min(offset, cleatfs::kMaxFileBytes), shared_data.size()};
   co_await order_.WaitForChanges(number, range);
+  // The length of a read beyond the end of the file also depends on the changes after its range.
+  if (GetSizeBytes(number) < range.end()) {
+    co_await order_.WaitForChanges(number, {range.offset, cleatfs::kMaxFileBytes - range.offset});
+  }
+  std::optional<Reply> reply;
+  while (!reply) reply = co_await ReadParts(number, range, shared_data.data());
+  co_return *reply;
+}
+
+Task<std::optional<Reply>> ContentOperations::ReadParts(InodeNumber number, ByteRange range,
+                                                        char* destination) {
   absl::InlinedVector<std::pair<uint64_t, Task<cleatfs::ReadResult>>, 1> parts;
   for (uint64_t start = range.offset; start < range.end(); start += parts.back().first) {
     const uint64_t length = GetPartBytes(start, range.end() - start);
@@ -37,12 +48,22 @@ Task<Reply> ContentOperations::Read(InodeNumber number, uint64_t offset, Buffer 
   Reply reply;
   for (const auto& [length, read] : parts) {
     const cleatfs::ReadResult result = co_await read;
-    if (result.error != 0) co_return {result.error};
-    co_await CopyInSlices(result.data.view(), shared_data.data() + reply.value);
+    if (result.error != 0) co_return Reply{result.error};
+    // An empty part shows only that the file ended somewhere before it.
+    if (result.data.size() == 0 && reply.value > 0 &&
+        GetSizeBytes(number) != range.offset + reply.value) {
+      co_return std::nullopt;
+    }
+    co_await CopyInSlices(result.data.view(), destination + reply.value);
     reply.value += result.data.size();
     if (result.data.size() < length) break;
   }
   co_return reply;
+}
+
+uint64_t ContentOperations::GetSizeBytes(InodeNumber number) const {
+  const cleatfs::Inode* inode = mount_.GetMetadata().FindInode(number);
+  return inode == nullptr ? 0 : inode->attributes.size_bytes;
 }
 
 Task<Reply> ContentOperations::Write(InodeNumber number, std::optional<uint64_t> offset,
@@ -54,9 +75,7 @@ Task<Reply> ContentOperations::Write(InodeNumber number, std::optional<uint64_t>
   {
     const ChangeOrder::PendingChange change(order_, number, offset ? range : kWholeFileRange);
     co_await change.WaitForEarlierChanges();
-    if (const cleatfs::Inode* inode = writer.GetMetadata().FindInode(number); inode && !offset) {
-      range.offset = inode->attributes.size_bytes;
-    }
+    if (!offset) range.offset = GetSizeBytes(number);
     for (uint64_t start = range.offset; start < range.end() && error == 0;) {
       const uint64_t length = GetPartBytes(start, range.end() - start);
       // A commit of another channel then waits for one page, and not for a whole burst.

@@ -34,6 +34,11 @@ class ContentOperations {
   }
 
  private:
+  // Returns nothing if the size has changed so that the parts give no end that the file has had.
+  Task<std::optional<Reply>> ReadParts(cleatfs::InodeNumber number, ByteRange range,
+                                       char* destination);
+  // Zero if the inode has been deleted.
+  uint64_t GetSizeBytes(cleatfs::InodeNumber number) const;
   Task<Errno> RunChange(cleatfs::InodeNumber number, PendingChange change,
                         Callback<Task<Errno>()> start_change);
   Task<> CopyInSlices(std::string_view source, char* destination);

@@ -17,6 +17,7 @@ struct OpenedFile {
   cleatfs::Mount& mount;
   const cleatfs::InodeNumber number;
   const int flags;
+  std::list<std::string> listing_pages;  // Of a directory: the rest of its listing in progress.
 };
 
 struct OpenResult {

@@ -29,23 +29,33 @@ std::optional<std::string> ConsumePath(std::string_view& shared_bytes) {
   return path;
 }
 
-Reply ListEntries(const cleatfs::Metadata& metadata, const cleatfs::Inode& directory,
-                  const Buffer& shared_data) {
+std::list<std::string> EncodeListing(const cleatfs::Metadata& metadata,
+                                     const cleatfs::Inode& directory) {
+  std::list<std::string> pages;
+  for (const auto& [name, number] : directory.entries) {
+    const DirectoryEntryHeader header{number, metadata.GetInode(number).attributes.mode,
+                                      static_cast<uint32_t>(name.size())};
+    if (pages.empty() ||
+        pages.back().size() + sizeof(header) + name.size() > kDirectoryListingBytes) {
+      pages.emplace_back();
+    }
+    pages.back().append(ViewBytes(header)).append(name);
+  }
+  return pages;
+}
+
+Reply ListEntries(const cleatfs::Metadata& metadata, OpenedFile& file, const Buffer& shared_data) {
+  const cleatfs::Inode& directory = metadata.GetInode(file.number);
   if (!directory.IsDirectory()) return {ENOTDIR};
   std::string_view shared_bytes = shared_data.view();
   const std::optional<std::string> preceding_name = ConsumePath(shared_bytes);
   if (!preceding_name || shared_data.size() != kDirectoryListingBytes) return {EINVAL};
-  std::string listing;
-  for (auto entry = directory.entries.upper_bound(*preceding_name);
-       entry != directory.entries.end(); ++entry) {
-    const auto& [name, number] = *entry;
-    const DirectoryEntryHeader header{number, metadata.GetInode(number).attributes.mode,
-                                      static_cast<uint32_t>(name.size())};
-    if (listing.size() + sizeof(header) + name.size() > shared_data.size()) break;
-    listing.append(ViewBytes(header)).append(name);
-  }
-  std::ranges::copy(listing, shared_data.data());
-  return {.value = listing.size()};
+  if (preceding_name->empty()) file.listing_pages = EncodeListing(metadata, directory);
+  if (file.listing_pages.empty()) return {};
+  const std::string page = std::move(file.listing_pages.front());
+  file.listing_pages.pop_front();
+  std::ranges::copy(page, shared_data.data());
+  return {.value = page.size()};
 }
 
 }  // namespace
@@ -183,7 +193,10 @@ Task<Reply> Session::ExecuteFileRequest(Request request, Buffer shared_data, boo
     case Operation::kSync:
       if (mount_.GetWriter() == nullptr) co_return {};
       co_await service_.contents.WaitForChanges(file->number);
-      co_return {co_await mount_.GetWriter()->Sync(file->number)};
+      if (const Errno error = co_await mount_.GetWriter()->SyncWithTimes(file->number)) {
+        co_return {error};
+      }
+      co_return {co_await mount_.ConfirmMetadata()};  // A fenced writer may have sent nothing.
     case Operation::kStatFile:
     case Operation::kListDirectory: {
       co_await service_.contents.WaitForChanges(file->number);
@@ -191,7 +204,7 @@ Task<Reply> Session::ExecuteFileRequest(Request request, Buffer shared_data, boo
       const cleatfs::Metadata& metadata = mount_.GetMetadata();
       if (metadata.FindInode(file->number) == nullptr) co_return {ESTALE};
       if (request.operation == Operation::kListDirectory) {
-        co_return ListEntries(metadata, metadata.GetInode(file->number), shared_data);
+        co_return ListEntries(metadata, *file, shared_data);
       }
       co_return {StoreResult(MakeStat(metadata, file->number), shared_data)};
     }

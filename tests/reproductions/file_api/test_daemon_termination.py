@@ -1,15 +1,18 @@
 """The file library's behavior when its daemon stops."""
 
 import ctypes
+import select
 import signal
+import socket
 import time
 
-from harness.command import BUILD_DIRECTORY
+from harness.command import BUILD_DIRECTORY, CLEAT
 from testbed.cluster import start_cluster
 from testbed.file_daemon import start_file_daemon
 from testbed.mounts import create_file_system
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import get_program
+from testbed.timing import poll_until
 
 ROUND_COUNT = 15
 RESTART_COUNT = 60
@@ -64,3 +67,19 @@ def test_daemon_starts_at_once_after_kill():
             library.cleat_detach_filesystem(handle)
     check_outcome(not failures, f"""expected each start to succeed; {len(failures)} of
                   {RESTART_COUNT} failed: {failures[:1]}""")
+
+
+def test_start_waits_for_socket_of_ended_process():
+    """K736: trigger: the socket of the previous daemon accepts connections until the first one
+    arrives, as while the kernel ends that process. Control: it is closed before the start."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    socket_path = cluster.root / "db.sock"
+    with socket.create_server(str(socket_path), family=socket.AF_UNIX) as listener:
+        if IS_CONTROL:
+            listener.close()
+        daemon = cluster.spawn_process(CLEAT, "files", "db", "--socket", socket_path)
+        assert IS_CONTROL or select.select([listener], [], [], 60)[0]
+    poll_until(lambda: daemon.poll() is not None or "serving the files" in daemon.read_log())
+    check_outcome("serving the files" in daemon.read_log(),
+                  f"expected the daemon to start; got {daemon.get_last_log_line()}")

@@ -1,6 +1,7 @@
-"""The modification time of a file that is overwritten through libpfsd."""
+"""What pfsd_fsync makes durable, and when it fails."""
 
 import ctypes
+import errno
 import os
 import struct
 import time
@@ -45,3 +46,19 @@ def test_fsync_makes_modification_time_durable():
     check_outcome(expected_time == reader_time == successor_time, f"""
         expected the writer's modification time {expected_time} everywhere after pfsd_fsync; the
         reader has {reader_time}, and the next writer {successor_time}""")
+
+
+def test_fsync_fails_on_fenced_daemon():
+    """K724: another daemon fences an idle one, whose next call is pfsd_fsync. Control: that call is
+    pfsd_pwrite."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    library = load_libpfsd()
+    socket_path, _ = start_file_daemon(cluster, "writer")
+    assert mount_volume(library, socket_path, PFS_RDWR) == 0
+    descriptor = library.pfsd_open(b"/db/table", os.O_RDWR | os.O_CREAT, 0o600)
+    start_file_daemon(cluster, "successor")
+    result = (library.pfsd_pwrite(descriptor, b"x", 1, 0) if IS_CONTROL
+              else library.pfsd_fsync(descriptor))
+    check_outcome((result, ctypes.get_errno()) == (-1, errno.EIO),
+                  f"expected EIO; got {result} with errno {ctypes.get_errno()}")
