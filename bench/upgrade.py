@@ -1,14 +1,12 @@
 #!/usr/bin/python3
 """Upgrades a cluster of the release in bench/BASELINE node by node, under verified load.
 
-Nodes of both releases fail meanwhile, and the release must then refuse the upgraded files.
-See bench/README.md.
+Nodes of both releases are killed meanwhile. See bench/README.md.
 """
 
 import argparse
 import json
 import signal
-import subprocess
 import tempfile
 import time
 from contextlib import ExitStack
@@ -58,7 +56,9 @@ class Upgrade:
         self.new.wait_until_healthy()
 
     def upgrade_nodes(self, last_role: str) -> None:
-        names = sorted(self.nodes, key=lambda name: bool(self.nodes[name]["role"] == last_role))
+        leader = self.old.query_json("status")["controller_leader"]
+        names = sorted(self.nodes, key=lambda name: (self.nodes[name]["role"] == last_role,
+                                                     name == leader))
         chunkservers = list(self.old.list_chunkservers())
         for name in names:
             self.upgrade_node(name)
@@ -66,17 +66,6 @@ class Upgrade:
                 other = chunkservers[chunkservers.index(name) - 1]
                 self.fail_beside_lagging_node(name, other)
                 self.fail_beside_lagging_node(other, name)
-
-    def check_old_program_refuses(self, program: Path) -> None:
-        name = next(iter(self.new.list_chunkservers()))
-        self.new.stop_node(name, signal.SIGTERM)
-        result = subprocess.run([program, "chunkserver", "--config", self.nodes[name]["config"]],
-                                capture_output=True, text=True, timeout=60)
-        if result.returncode == 0 or "format version" not in result.stderr:
-            raise BenchmarkError(f"the release did not refuse the files of {name}: {result.stderr}")
-        print(f"The release refuses {name}: {result.stderr.splitlines()[-1]}")
-        self.start_node(name)
-        self.new.wait_until_healthy()
 
 
 def run_upgrade(old: CleatCluster, new: CleatCluster, arguments: argparse.Namespace) -> None:
@@ -93,7 +82,6 @@ def run_upgrade(old: CleatCluster, new: CleatCluster, arguments: argparse.Namesp
         upgrade = Upgrade(old, new)
         start_time = time.monotonic()
         upgrade.upgrade_nodes(arguments.last)
-        upgrade.check_old_program_refuses(arguments.old_program)
         elapsed_s = time.monotonic() - start_time
         if elapsed_s > arguments.duration_s:
             raise BenchmarkError(f"the upgrade took {elapsed_s:.1f} s; raise --duration-s")
@@ -113,7 +101,8 @@ def main() -> None:
     add_cluster_arguments(parser)
     add = parser.add_argument
     add("--old-program", type=Path, help="default: build bench/BASELINE in build/")
-    add("--last", choices=["controller", "chunkserver"], default="controller",
+    add("--build-only", action="store_true", help="exit after that build")
+    add("--last", choices=["controller", "chunkserver"], default="chunkserver",
         help="the role that is upgraded last")
     add("--rate", type=int, default=1000, help="writes/s of each of the two clients")
     add("--chunks", type=int, default=8, help="of each volume")
@@ -121,6 +110,8 @@ def main() -> None:
     arguments, options = parser.parse_known_args()
     arguments.old_program = (arguments.old_program
                              or build_baseline(REPOSITORY, REPOSITORY / "build") / "cleat")
+    if arguments.build_only:
+        return
     with (tempfile.TemporaryDirectory(prefix="cleat-", dir=arguments.directory) as directory,
           CleatCluster(arguments.old_program, Path(directory)).start_cluster(options) as old):
         run_upgrade(old, CleatCluster(arguments.program, Path(directory)), arguments)

@@ -17,6 +17,7 @@ def build_baseline(repository: Path, parent_directory: Path) -> Path:
     archive = directory / "source.tar"
     run_command("git", "-C", repository, "archive", "--output", archive, commit)
     run_command("tar", "--extract", "--file", archive, "--directory", directory)
-    run_command("cmake", "-S", directory, "--preset", "release")
+    run_command("cmake", "-S", directory, "--preset", "release", "-DCLEAT_UNITY_BUILD=ON",
+                "-DCLEAT_BUILD_TESTS=OFF")
     run_command("ninja", "-C", directory / "build", "cleat_products", timeout_s=BUILD_TIMEOUT_S)
     return directory / "build" / "bin"
