@@ -70,7 +70,18 @@ bool SystemCall::HasBufferList() const {
 
 bool SystemCall::IsTransfer() const {
   return HasOneBuffer() || HasBufferList() || number == SYS_io_submit || number == SYS_sendfile ||
-         number == SYS_splice || number == SYS_copy_file_range;
+         number == SYS_splice || number == SYS_copy_file_range || number == SYS_execve ||
+         number == SYS_execveat;
+}
+
+bool SystemCall::IsWrite() const {
+  return number == SYS_write || number == SYS_pwrite64 || number == SYS_writev ||
+         number == SYS_pwritev || number == SYS_pwritev2;
+}
+
+std::optional<ByteRange> SystemCall::GetFileRange() const {
+  if (number != SYS_pread64 && number != SYS_pwrite64) return std::nullopt;
+  return ByteRange{arguments[3], arguments[2]};
 }
 
 // Any signal that ends a process without a core dump makes SIGKILL pending for each thread, until

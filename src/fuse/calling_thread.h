@@ -11,6 +11,7 @@
 #include <array>
 #include <optional>
 
+#include "base/byte_range.h"
 #include "base/task.h"
 #include "io/clock.h"
 
@@ -26,6 +27,10 @@ struct SystemCall {
   bool HasBufferList() const;
   // Whether this reads or writes a file by other means than io_uring.
   bool IsTransfer() const;
+  // Whether this is write(2) or writev(2), with or without an offset.
+  bool IsWrite() const;
+  // Returns nothing unless this is pread(2) or pwrite(2).
+  std::optional<ByteRange> GetFileRange() const;
 };
 
 // Whether the thread will end without returning from its system call.

@@ -18,17 +18,19 @@ constexpr size_t kProbeNameBytes = kMaxNameBytes + 2;
 // Bits of the child's exit status.
 constexpr int kWithoutDirectFlagBit = 2;
 constexpr int kWithDirectFlagBit = 4;
+constexpr int kPollBit = 8;
 
-// Leaves its descriptors to the child's exit.
-bool IsPositionAdvanced(const char* path, int open_flags) {
+// Returns `advance_bit` if the read has advanced the file position, and kPollBit if a poll has
+// preceded it. Leaves its descriptors to the child's exit.
+int ProbeRead(const char* path, int open_flags, int advance_bit) {
   const int descriptor = open(path, open_flags);
   io_uring ring = {};
-  if (descriptor < 0 || io_uring_queue_init(1, &ring, 0) != 0) return false;
-  char byte = 0;
-  io_uring_prep_read(io_uring_get_sqe(&ring), descriptor, &byte, 1, /*offset=*/UINT64_MAX);
+  if (descriptor < 0 || io_uring_queue_init(1, &ring, 0) != 0) return 0;
+  char has_polled = 0;
+  io_uring_prep_read(io_uring_get_sqe(&ring), descriptor, &has_polled, 1, /*offset=*/UINT64_MAX);
   io_uring_cqe* completion = nullptr;
-  return io_uring_submit(&ring) == 1 && io_uring_wait_cqe(&ring, &completion) == 0 &&
-         lseek(descriptor, 0, SEEK_CUR) == 1;
+  if (io_uring_submit(&ring) != 1 || io_uring_wait_cqe(&ring, &completion) != 0) return 0;
+  return (lseek(descriptor, 0, SEEK_CUR) == 1 ? advance_bit : 0) | (has_polled != 0 ? kPollBit : 0);
 }
 
 }  // namespace
@@ -36,15 +38,16 @@ bool IsPositionAdvanced(const char* path, int open_flags) {
 Task<IoUringSupport> ProbeIoUring(IoThread& thread, std::filesystem::path mount_point) {
   const std::filesystem::path path = mount_point / std::string(kProbeNameBytes, '_');
   const Result<ChildProcess> child = ForkChildProcess(thread, [&path] {
-    return (IsPositionAdvanced(path.c_str(), O_RDONLY) ? kWithoutDirectFlagBit : 0) |
-           (IsPositionAdvanced(path.c_str(), O_RDONLY | O_DIRECT) ? kWithDirectFlagBit : 0);
+    return ProbeRead(path.c_str(), O_RDONLY, kWithoutDirectFlagBit) |
+           ProbeRead(path.c_str(), O_RDONLY | O_DIRECT, kWithDirectFlagBit);
   });
   if (!child.ok()) co_return {};
   const int exit_status = (co_await child->exit).value_or(0);
-  co_return {(exit_status & kWithoutDirectFlagBit) != 0, (exit_status & kWithDirectFlagBit) != 0};
+  co_return {(exit_status & kWithoutDirectFlagBit) != 0, (exit_status & kWithDirectFlagBit) != 0,
+             (exit_status & kPollBit) != 0};
 }
 
-std::optional<std::string> AnswerProbeRequest(std::string_view request) {
+std::optional<std::string> ProbeFile::AnswerRequest(std::string_view request) {
   const auto header = ConsumeStruct<fuse_in_header>(request).value_or(fuse_in_header());
   const fuse_attr attributes = {.ino = kProbeInode, .size = 1, .mode = S_IFREG | 0444, .nlink = 1};
   const auto encode = [](const auto& reply) { return std::string(ViewBytes(reply)); };
@@ -59,9 +62,10 @@ std::optional<std::string> AnswerProbeRequest(std::string_view request) {
     case FUSE_OPEN:
       return encode(fuse_open_out{.open_flags = FOPEN_DIRECT_IO});
     case FUSE_POLL:
+      has_polled_ = ConsumeStruct<fuse_poll_in>(request).value_or(fuse_poll_in()).events == POLLIN;
       return encode(fuse_poll_out{.revents = POLLIN});
     case FUSE_READ:
-      return std::string(attributes.size, '\0');
+      return std::string(attributes.size, static_cast<char>(std::exchange(has_polled_, false)));
     case FUSE_FORGET:
       return std::nullopt;
     default:

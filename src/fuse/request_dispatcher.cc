@@ -8,7 +8,8 @@ namespace cleat::cleatfs {
 // libfuse 3.14 does not know FUSE_SYNCFS, and cannot delay its reply to FUSE_DESTROY.
 void RequestDispatcher::StartRequest(fuse_session* session, const fuse_buf& request) {
   const auto& header = *static_cast<const fuse_in_header*>(request.mem);
-  if (const auto reply = AnswerProbeRequest({static_cast<const char*>(request.mem), header.len})) {
+  const std::string_view bytes(static_cast<const char*>(request.mem), header.len);
+  if (const auto reply = probe_file_.AnswerRequest(bytes)) {
     SendRawReply(header.unique, /*error=*/0, *reply);
     return;
   }

@@ -43,6 +43,7 @@ class RequestDispatcher {
 
   fuse_session* const session_;
   RequestContext& context_;
+  ProbeFile probe_file_;
   FileHandler files_{context_};
   WriteHandler writes_{context_, files_};
   InodeHandler inodes_{context_, files_};

@@ -251,7 +251,7 @@ Task<> FuseSession::ProbeKernel(IoThread& thread, Callback<> report_ready) {
       spdlog::warn(
           "syncfs(2) does not reach this mount ({}), so every change waits until it is durable; "
           "--ignore-syncfs is faster if every program uses fsync",
-          status.ok() ? "that needs Linux 6.18" : status.message());
+          status.ok() ? "the kernel has sent no request" : status.message());
     }
   }
   co_await writes.RequestWriteBehind();

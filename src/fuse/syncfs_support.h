@@ -17,7 +17,7 @@ struct PlaceholderDevice {
   std::string path;
 };
 
-// Needs root. losetup(8) shows `label`.
+// Needs root and that kernel. losetup(8) shows `label`.
 Result<PlaceholderDevice> CreatePlaceholderDevice(const std::string& label);
 
 // Loop thread only. Calls syncfs(2) on `directory` in a child process.

@@ -55,6 +55,19 @@ bool MayEndWithinPage(const Transfer& transfer) {
          range.end() % kMaxAtomicPageBytes != 0;
 }
 
+// False if the calling thread runs `transfer` for io_uring, in or after the system call `call`.
+bool IsPartOfCall(const Transfer& transfer, const SystemCall& call) {
+  if (!call.HasOneBuffer() && !call.HasBufferList()) return call.IsTransfer();
+  if (call.IsWrite() != transfer.is_write) return false;
+  const bool appends = transfer.is_write && (transfer.file.flags & O_APPEND) != 0;
+  if (const std::optional<ByteRange> range = call.GetFileRange(); range && !appends) {
+    return range->Intersect(transfer.range) == transfer.range;
+  }
+  // Zero if another thread has closed the descriptor.
+  const uint64_t number = ReadInodeNumber(transfer.thread_id, static_cast<int>(call.arguments[0]));
+  return number == 0 || number == transfer.number;
+}
+
 }  // namespace
 
 void TransferChecker::SetIoUringSupport(IoUringSupport support) {
@@ -107,7 +120,8 @@ Task<Errno> TransferChecker::CheckTransfer(Transfer transfer) {
   co_return co_await CheckNoPageIsSplit(transfer);
 }
 
-// io_uring transfers in a worker thread, or in the submitter after a poll, which O_NONBLOCK omits.
+// io_uring transfers in a worker thread or in the submitter, there at the end of any system call.
+// Some kernels announce the latter with a poll, unless the file has O_NONBLOCK.
 Task<Errno> TransferChecker::CheckNotIoUring(Transfer transfer, DirectIoFile& file) {
   if (!io_uring_support_) co_await probed_.Wait();
   const std::pair poll = {transfer.thread_id, transfer.is_write};
@@ -121,10 +135,12 @@ Task<Errno> TransferChecker::CheckNotIoUring(Transfer transfer, DirectIoFile& fi
   const bool has_polled = file.io_uring_polls.erase(poll) > 0 && transfer.thread_id != 0;
   CallerKind kind =
       has_polled && may_be_in_submitter ? CallerKind::kIoUring : ClassifyThread(transfer.thread_id);
-  if (kind == CallerKind::kOther && (transfer.file.flags & O_NONBLOCK) != 0) {
+  if (kind == CallerKind::kOther && may_be_in_submitter) {
     const std::optional<SystemCall> call = co_await ReadSystemCall(clock_, transfer.thread_id);
-    if (!call) kind = ClassifyUnknownCaller();
-    if (call && !call->IsTransfer()) kind = CallerKind::kIoUring;
+    const bool would_have_polled =
+        io_uring_support_->polls_before_transfer && (transfer.file.flags & O_NONBLOCK) == 0;
+    if (!call && !would_have_polled) kind = ClassifyUnknownCaller();
+    if (call && !IsPartOfCall(transfer, *call)) kind = CallerKind::kIoUring;
   }
   if (kind == CallerKind::kOther) co_return 0;
   if (kind == CallerKind::kIoUring && transfer.is_write && !transfer.UsesPageCache() &&

@@ -4,19 +4,21 @@ import errno
 import os
 import shutil
 import tempfile
+from pathlib import Path
 
 import pytest
 
+from harness.command import BUILD_DIRECTORY
+from harness.guest import fetch_kernel, run_in_guest
 from testbed.cluster import start_cluster
 from testbed.mounts import create_file_system
 from testbed.outcome import IS_CONTROL, check_outcome
-from testbed.stable_guest import fetch_kernel, run_in_guest
 from testbed.units import MIB
 
 # The sandbox has no network, so the import downloads the kernel.
-fetch_kernel()
+fetch_kernel("6.1")
 
-SCRIPT_HEADER = """export CLEAT_CONFIG={config}
+SCRIPT_HEADER = """export CLEAT_CONFIG={config} PATH={build}/bin:$PATH
 wait_until_ready() {{ until grep -qs ' info ready' "$1"; do sleep 0.05; done; }}
 start_mount() {{
   mkdir -p /run/$1
@@ -59,7 +61,9 @@ def run_script(script):
     cluster = start_cluster("--plaintext", "--controllers", 1)
     create_file_system(cluster)
     config = shutil.copy(cluster.config, tempfile.gettempdir())  # The guest has its own /dev.
-    output = run_in_guest(SCRIPT_HEADER.format(config=config) + script)
+    header = SCRIPT_HEADER.format(config=config, build=BUILD_DIRECTORY)
+    _, output = run_in_guest("bash", "-c", header + script, kernel_version="6.1",
+                             shared_directories=[Path(config).parent])
     return [line.partition("result: ")[2] for line in output.splitlines() if "result: " in line]
 
 
@@ -118,6 +122,25 @@ def test_io_uring_confirms_unwritten_bytes_on_stable_kernel():
     [(length, _)] = parse_transfers(transfers)
     check_outcome(length <= int(size), "expected ENOSPC or a short count; the write returned "
                   f"{length}, and the file has {size} bytes")
+
+
+def test_io_uring_is_recognized_in_other_call_on_stable_kernel():
+    """K720: io_uring starts a write at the file position while its thread is in write(2) on a pipe.
+    Other calls on such a descriptor must work.
+
+    Trigger: fcntl(2) sets O_DIRECT. Control: open(2) sets it."""
+    flags = os.O_RDWR | os.O_CREAT
+    transfers, contents, *other_transfers = run_script(
+        "start_mount writer\n"
+        + make_transfer_command("/run/writer/log", flags, "write", "after-pipe", 3)
+        + "report blocks $(od -An -v -tu1 -w4096 /run/writer/log | awk '{print $1}')\n"
+        + "".join(make_transfer_command("/run/writer/table", flags, operation, method, 1)
+                  for operation in ("write", "read") for method in ("aio", "synchronous")))
+    assert [parse_transfers(result)[0][0] for result in other_transfers] == [4096] * 4
+    acknowledged = [value for length, value in parse_transfers(transfers) if length == 4096]
+    stored = [int(value) for value in contents.split()[1:]]
+    check_outcome(stored == acknowledged,
+                  f"expected the acknowledged blocks {acknowledged}; the file has {stored}")
 
 
 def test_killed_container_blocks_sync_on_stable_kernel():

@@ -3,6 +3,7 @@
 // Usage: transfer_at_position PATH OPEN_FLAGS read|write LENGTH METHOD..., where METHOD is:
 //   position, vectored, worker, registered: io_uring with the offset -1; also with an iovec,
 //     IOSQE_ASYNC, or IOSQE_FIXED_FILE
+//   after-pipe: as position, linked to a poll that a write(2) to a pipe completes
 //   short: as position, with 4 KiB
 //   explicit: io_uring with the offset that the position should have
 //   rewind, aio, synchronous: io_uring, Linux AIO, or pread(2) or pwrite(2), with the offset 0
@@ -10,6 +11,7 @@
 #include <fcntl.h>
 #include <liburing.h>
 #include <linux/aio_abi.h>
+#include <poll.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -49,6 +51,14 @@ static long run_transfer(const char* method, struct iovec buffer, long position)
   long offset = strcmp(method, "explicit") == 0 ? position : -1;
   if (strcmp(method, "rewind") == 0) offset = 0;
   struct io_uring_sqe* entry = io_uring_get_sqe(&ring);
+  const int follows_poll = strcmp(method, "after-pipe") == 0;
+  int pipe_ends[2];
+  if (follows_poll) {
+    if (pipe(pipe_ends) != 0) exit(2);
+    io_uring_prep_poll_add(entry, pipe_ends[0], POLLIN);
+    entry->flags = IOSQE_IO_LINK | IOSQE_CQE_SKIP_SUCCESS;
+    entry = io_uring_get_sqe(&ring);
+  }
   if (strcmp(method, "vectored") == 0) {
     io_uring_prep_rw(is_write ? IORING_OP_WRITEV : IORING_OP_READV, entry, descriptor, &buffer, 1,
                      offset);
@@ -62,7 +72,9 @@ static long run_transfer(const char* method, struct iovec buffer, long position)
     entry->fd = 0;
   }
   struct io_uring_cqe* completion;
-  if (io_uring_submit(&ring) != 1 || io_uring_wait_cqe(&ring, &completion) != 0) exit(2);
+  if (io_uring_submit(&ring) != 1 + follows_poll) exit(2);
+  if (follows_poll && write(pipe_ends[1], buffer.iov_base, 4096) != 4096) exit(2);
+  if (io_uring_wait_cqe(&ring, &completion) != 0) exit(2);
   const long result = completion->res;
   io_uring_cqe_seen(&ring, completion);
   return result;
