@@ -240,6 +240,7 @@ Task<Errno> FileEditor::SendWrite(InodeNumber number, uint64_t offset, const Buf
     Attributes attributes = MakeModifiedAttributes(inode, range.end());
     if (!freed.empty()) ++attributes.truncation_count;
     CommitAttributes(transaction, number, attributes);
+    inodes_.RecordTimeSave(number);
     allocator_.StartReclamation(std::move(freed));
   } else {
     inodes_.MarkModified(number);
@@ -275,6 +276,7 @@ Task<Errno> FileEditor::StartAllocate(InodeNumber number, ByteRange range, bool 
   AddExtentRecords(transaction, number, *extents);
   CommitAttributes(transaction, number,
                    MakeModifiedAttributes(metadata_.GetInode(number), size_bytes));
+  inodes_.RecordTimeSave(number);
   co_return 0;
 }
 

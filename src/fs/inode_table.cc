@@ -6,6 +6,8 @@ namespace cleat::cleatfs {
 namespace {
 
 constexpr Duration kReplacedInodeLifetime = 2s;
+// Bounds the age of a stored modification time, and the journal entries that overwrites cause.
+constexpr Duration kTimeSaveInterval = 1s;
 
 }  // namespace
 
@@ -31,6 +33,24 @@ void InodeTable::MarkModified(InodeNumber number) {
   transaction.PutInode(number, MakeModifiedAttributes(metadata_.GetInode(number), 0));
   journal_.ApplyWithoutJournaling(transaction);
   inodes_with_unsaved_times_.insert(number);
+  if (clock_.Now() >= GetInodeState(number).next_time_save) {
+    SaveTimes(number);
+  } else if (!time_saver_.IsRunning()) {
+    time_saver_ = SaveTimesAfterInterval();
+  }
+}
+
+void InodeTable::RecordTimeSave(InodeNumber number) {
+  inode_states_[number].next_time_save = clock_.Now() + kTimeSaveInterval;
+}
+
+Task<> InodeTable::SaveTimesAfterInterval() {
+  co_await Sleep(clock_, kTimeSaveInterval);
+  SaveAllTimes();
+}
+
+void InodeTable::SaveAllTimes() {
+  while (!inodes_with_unsaved_times_.empty()) SaveTimes(*inodes_with_unsaved_times_.begin());
 }
 
 void InodeTable::SetWriteThroughEpoch(WriterEpoch epoch) {
@@ -65,6 +85,7 @@ void InodeTable::SaveTimes(InodeNumber number) {
   Transaction transaction;
   transaction.PutInode(number, metadata_.GetInode(number).attributes);
   inode_states_[number].last_time_change = journal_.Commit(transaction);
+  RecordTimeSave(number);
 }
 
 void InodeTable::AddReference(InodeNumber number, uint64_t count) {
@@ -145,7 +166,7 @@ Task<Errno> InodeTable::SyncWithTimes(InodeNumber number) {
 }
 
 Task<Status> InodeTable::SyncAll() {
-  while (!inodes_with_unsaved_times_.empty()) SaveTimes(*inodes_with_unsaved_times_.begin());
+  SaveAllTimes();
   const Task<Status> writes = queue_.WaitForRange({0, kMaxVolumeBytes});
   CLEAT_CO_RETURN_IF_ERROR(co_await journal_.WaitUntilDurable(journal_.GetLastChange()));
   co_return co_await writes;

@@ -20,8 +20,11 @@ class InodeTable {
 
   // A Sync of any of `inodes` waits for the transaction.
   void Commit(const Transaction& transaction, std::initializer_list<InodeNumber> inodes);
-  // Sets the modification time in memory only.
+  // Sets the modification time, and journals it within 1 s: at once if the stored one is older
+  // than that. Sync does not wait for the entry.
   void MarkModified(InodeNumber number);
+  // Call with a transaction that sets the file's modification time to the present.
+  void RecordTimeSave(InodeNumber number);
   void SetWriteThroughEpoch(WriterEpoch epoch);
   // Call before a transaction that sets the file's size to `size_bytes`.
   void RecordResize(InodeNumber number, uint64_t size_bytes);
@@ -55,11 +58,14 @@ class InodeTable {
     uint64_t reference_count = 0;
     ChangeNumber last_change = 0;
     ChangeNumber last_time_change = 0;
+    Instant next_time_save = Instant::min();
     FormerSizes former_sizes;
   };
 
   InodeState GetInodeState(InodeNumber number) const;
   void DeleteInode(InodeNumber number);
+  void SaveAllTimes();
+  Task<> SaveTimesAfterInterval();
   Task<> ReleaseReplacedInodesWhenDue();
 
   Clock& clock_;
@@ -74,6 +80,7 @@ class InodeTable {
   Condition orphan_retained_;
   std::deque<std::pair<Instant, InodeNumber>> replaced_inodes_;  // By release time.
   Task<> replaced_inode_releaser_;
+  Task<> time_saver_;
 };
 
 // Returns the attributes of `inode` after a modification at this time.

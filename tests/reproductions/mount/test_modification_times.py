@@ -14,8 +14,8 @@ from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.database_servers import MariaDb
 
 ROW_COUNT = 20_000
-# Linux writes back an inode's times after dirty_expire_centisecs, which is 30 s by default.
-WRITEBACK_TIME_S = 45
+# For MariaDB to write its pages, and for the mount to journal their times, which takes 1 s.
+WRITEBACK_TIME_S = 10
 
 
 def copy_snapshot(cluster, name, target):
@@ -31,7 +31,7 @@ def copy_snapshot(cluster, name, target):
 
 def test_rsync_of_snapshots_copies_changed_tables():
     """K737: MariaDB runs with the manual's settings. Each of two snapshots is mounted and copied to
-    one directory with `rsync --archive`. Between them, every row is updated, and 45 s pass.
+    one directory with `rsync --archive`. Between them, every row is updated, and 10 s pass.
     Control: `sync --file-system` on the writer's mount precedes each snapshot."""
     cluster = start_cluster("--log-size", "32MiB")
     create_file_system(cluster)
@@ -67,7 +67,7 @@ def test_rsync_of_snapshots_copies_changed_tables():
 
 @pytest.mark.parametrize("observer", ["reader", "read_write_reader", "next_writer"])
 def test_durable_overwrite_changes_modification_time(observer):
-    """K737: a file is overwritten, synced with fdatasync and kept open, and 45 s pass. Its time is
+    """K737: a file is overwritten, synced with fdatasync and kept open, and 10 s pass. Its time is
     then read through a reader, through a reader whose open with O_RDWR has made the writer write
     through, or after the mount was killed. Control: fsync."""
     cluster = start_cluster("--controllers", 1)
