@@ -9,8 +9,7 @@ struct ReadPlan {
   ByteRange file_range;
   std::vector<Extent> extents;
   uint64_t truncation_count = 0;
-
-  bool operator==(const ReadPlan&) const = default;
+  uint64_t truncation_index = 0;
 };
 
 std::optional<ReadPlan> PlanRead(const Metadata& metadata, InodeNumber number, ByteRange range) {
@@ -18,7 +17,7 @@ std::optional<ReadPlan> PlanRead(const Metadata& metadata, InodeNumber number, B
   if (inode == nullptr) return std::nullopt;
   const ByteRange file_range = range.Intersect({0, inode->attributes.size_bytes});
   return ReadPlan{file_range, inode->extents.FindExtents(file_range),
-                  inode->attributes.truncation_count};
+                  inode->attributes.truncation_count, metadata.GetTruncationIndex()};
 }
 
 }  // namespace
@@ -29,16 +28,25 @@ Task<ReadResult> FileSystem::Read(InodeNumber number, ByteRange range) {
   }
   std::optional<ReadPlan> plan = PlanRead(GetMetadata(), number, range);
   for (bool is_first_attempt = true; plan; is_first_attempt = false) {
+    const uint64_t generation = GetSuperblock().generation;
     const Task<Result<Buffer>> read = ReadExtents(plan->file_range, plan->extents);
     if (is_first_attempt) ReadAhead(number, plan->file_range);
     const Result<Buffer> data = co_await read;
     // Space is reused only after the entry that frees it is committed, so this detects any reuse.
     if (const Errno error = co_await Refresh()) co_return {error};
     std::optional<ReadPlan> current = PlanRead(GetMetadata(), number, range);
-    // The first plan may be older than this call. A later one is invalid only if space was freed.
-    const bool is_valid = is_first_attempt
-                              ? current == plan
-                              : current && current->truncation_count == plan->truncation_count;
+    // A dump does not show where a file has changed. Nor does the entry that precedes an overwrite
+    // across an earlier size, which concerns only a read that ends at that size (F5).
+    const auto has_range_changed = [&] {
+      return plan->file_range != range || GetSuperblock().generation != generation ||
+             GetMetadata().MayHaveTruncated(number, range.end(), plan->truncation_index);
+    };
+    bool is_valid =
+        current && (current->truncation_count == plan->truncation_count || !has_range_changed());
+    // The first plan may be older than this call.
+    if (is_valid && is_first_attempt) {
+      is_valid = current->file_range == plan->file_range && current->extents == plan->extents;
+    }
     if (is_valid && data.ok()) co_return {.data = *data};
     if (is_valid) {
       spdlog::error("cannot read inode {} at offset {}: {}", number, range.offset, data.status());

@@ -9,6 +9,7 @@ namespace cleat::cleatfs {
 namespace {
 
 constexpr InodeNumber kMaxInodeNumber = std::numeric_limits<int64_t>::max();
+constexpr size_t kMaxTruncationCount = 65536;
 
 bool IsExtentAligned(uint64_t value) { return value % kExtentAlignmentBytes == 0; }
 
@@ -70,7 +71,7 @@ bool Metadata::ApplyRecord(const RecordHeader& header, std::string_view body) {
     case RecordType::kMapExtent:
       return inode != nullptr && MapExtent(*inode, body);
     case RecordType::kUnmapTail:
-      return inode != nullptr && UnmapTail(*inode, body);
+      return inode != nullptr && UnmapTail(header.inode, *inode, body);
     case RecordType::kReserveInodeNumbers:
       next_inode_number_ = std::max(next_inode_number_, header.inode);
       return true;
@@ -92,6 +93,9 @@ bool Metadata::PutInode(InodeNumber number, std::string_view body) {
     dump_bytes_ += kInodeRecordBytes + body.size();
   } else if ((inode.attributes.mode & S_IFMT) != (attributes->mode & S_IFMT)) {
     return false;
+  }
+  if (attributes->size_bytes < inode.attributes.size_bytes) {
+    RecordTruncation(number, attributes->size_bytes);
   }
   inode.attributes = *attributes;
   return true;
@@ -154,11 +158,29 @@ bool Metadata::MapExtent(Inode& inode, std::string_view body) {
   return true;
 }
 
-bool Metadata::UnmapTail(Inode& inode, std::string_view body) {
+bool Metadata::UnmapTail(InodeNumber number, Inode& inode, std::string_view body) {
   const std::optional<uint64_t> file_offset = ConsumeStruct<uint64_t>(body);
   if (!file_offset || !IsExtentAligned(*file_offset)) return false;
   ChangeExtents(inode, [&](ExtentMap& extents) { extents.UnmapTail(*file_offset); });
+  RecordTruncation(number, *file_offset);
   return true;
+}
+
+void Metadata::RecordTruncation(InodeNumber number, uint64_t file_offset) {
+  truncations_.emplace_back(number, file_offset);
+  if (truncations_.size() <= kMaxTruncationCount) return;
+  truncations_.pop_front();
+  ++dropped_truncation_count_;
+}
+
+bool Metadata::MayHaveTruncated(InodeNumber number, uint64_t end, uint64_t truncation_index) const {
+  if (truncation_index < dropped_truncation_count_ || truncation_index > GetTruncationIndex()) {
+    return true;
+  }
+  return std::any_of(
+      truncations_.begin() + static_cast<int64_t>(truncation_index - dropped_truncation_count_),
+      truncations_.end(),
+      [&](const auto& entry) { return entry.first == number && entry.second < end; });
 }
 
 Status Metadata::CheckTree() const {

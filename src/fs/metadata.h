@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include <deque>
 #include <map>
 #include <string>
 
@@ -49,6 +50,10 @@ class Metadata {
   WriterEpoch GetWriteThroughEpoch() const {
     return GetInode(kRootInode).attributes.truncation_count;
   }
+  // Counts the records that have shrunk a file or unmapped its tail.
+  uint64_t GetTruncationIndex() const { return dropped_truncation_count_ + truncations_.size(); }
+  // Whether such a record since `truncation_index` may have affected the file below `end`.
+  bool MayHaveTruncated(InodeNumber number, uint64_t end, uint64_t truncation_index) const;
   uint64_t GetAllocatedBytes() const { return allocated_bytes_; }
   uint64_t GetDumpBytes() const { return dump_bytes_; }
 
@@ -65,7 +70,8 @@ class Metadata {
   bool AddEntry(InodeNumber number, Inode& directory, std::string_view body);
   bool RemoveEntry(Inode& directory, std::string_view name);
   bool MapExtent(Inode& inode, std::string_view body);
-  bool UnmapTail(Inode& inode, std::string_view body);
+  bool UnmapTail(InodeNumber number, Inode& inode, std::string_view body);
+  void RecordTruncation(InodeNumber number, uint64_t file_offset);
   // Applies `change` to the extents of `inode`, and updates the totals.
   template <typename Change>
   void ChangeExtents(Inode& inode, Change change);
@@ -75,6 +81,8 @@ class Metadata {
   uint64_t named_inode_count_ = 0;
   uint64_t allocated_bytes_ = 0;
   uint64_t dump_bytes_ = sizeof(RecordHeader);
+  std::deque<std::pair<InodeNumber, uint64_t>> truncations_;  // The latest, with their offsets.
+  uint64_t dropped_truncation_count_ = 0;
 };
 
 bool IsValidName(std::string_view name);

@@ -45,6 +45,22 @@ TEST(FileSystemTest, OverwriteCostsOneVolumeWrite) {
   EXPECT_EQ(system.storage.write_count - initial_count, kMiB / page.size());
 }
 
+TEST(FileSystemTest, TimeOfOverwriteIsJournaledWithoutRequest) {
+  TestFileSystem system;
+  const InodeNumber file = system.CreateFile("file", "contents");
+  const auto get_time = [&](FileSystem& file_system) {
+    EXPECT_EQ(system.Run(file_system.Refresh()), 0);
+    return file_system.GetMetadata().GetInode(file).attributes.modification_time_ns;
+  };
+  // The stored time is recent at the first overwrite, and old at the second.
+  for (const Duration max_delay : {1200ms, 200ms}) {
+    ASSERT_EQ(system.Run(system.writer->Write(file, 0, Buffer::CopyFrom("C"))), 0);
+    system.scheduler.RunFor(max_delay);
+    EXPECT_EQ(get_time(*system.reader), get_time(*system.writer));
+    system.scheduler.RunFor(2s);
+  }
+}
+
 TEST(FileSystemTest, AllocatingAppendCostsOneDataWriteAndOneJournalWrite) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "");
@@ -148,6 +164,29 @@ TEST(FileSystemTest, WritesThatCannotTearPageInvalidateNoRead) {
   ASSERT_EQ(system.Run(system.writer->Write(file, 0, Buffer::CopyFrom(page + page))), 0);
   ASSERT_EQ(system.Run(system.writer->Write(file, page.size(), Buffer::CopyFrom(page))), 0);
   EXPECT_EQ(system.writer->GetMetadata().GetInode(file).attributes.truncation_count, 0);
+}
+
+TEST(FileSystemTest, ChangeOfFileEndRepeatsOnlyReadsOfIt) {
+  TestFileSystem system;
+  const std::string head(64 * kKiB, 'h');
+  const InodeNumber file = system.CreateFile("file", head + "tail");
+  // The reader learns of each change after it has read the data.
+  const auto count_reads_after = [&](Task<Errno> change, ByteRange range) {
+    EXPECT_EQ(system.Run(std::move(change)), 0);
+    EXPECT_EQ(system.Run(system.writer->Sync(file)), 0);
+    const uint64_t initial_count = system.storage.read_count;
+    EXPECT_EQ(system.Run(system.reader->Read(file, range)).data.size(), range.length);
+    return system.storage.read_count - initial_count;
+  };
+  const auto write_tail = [&](std::string_view data) {
+    return system.writer->Write(file, head.size(), Buffer::CopyFrom(data));
+  };
+  ASSERT_EQ(system.Run(system.reader->Refresh()), 0);
+  EXPECT_EQ(count_reads_after(write_tail("longer"), {0, head.size()}), 2);
+  EXPECT_EQ(count_reads_after(write_tail("longest"), {0, head.size() + 1}), 5);
+  EXPECT_EQ(count_reads_after(system.writer->ChangeAttributes(file, {.size_bytes = 9}), {0, 9}), 2);
+  ASSERT_EQ(system.Run(system.writer->ChangeAttributes(file, {.size_bytes = 8})), 0);
+  EXPECT_EQ(count_reads_after(system.writer->ChangeAttributes(file, {.size_bytes = 9}), {0, 9}), 4);
 }
 
 TEST(FileSystemTest, WriterReadCostsOneVolumeRead) {
