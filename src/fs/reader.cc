@@ -14,8 +14,8 @@ Reader::Reader(Volume& volume)
     : FileSystem(volume), journal_(volume), refresh_([this] { return RefreshJournal(); }) {}
 
 bool Reader::IsWriteThrough() const {
-  const WriterEpoch epoch = GetMetadata().GetWriteThroughEpoch();
-  return epoch != 0 && epoch == GetVolume().GetObservedWriterEpoch();
+  return GetMetadata().GetWriteThroughEpoch() != 0 || GetVolume().GetSnapshot() != nullptr ||
+         GetVolume().GetObservedWriterEpoch() == 0;
 }
 
 Task<Status> Reader::RefreshJournal() {

@@ -19,7 +19,7 @@ class Reader final : public FileSystem {
   Task<Status> CheckNotFenced() override { return MakeCompletedTask(Status()); }
   const Metadata& GetMetadata() const override { return journal_.GetState().metadata; }
   JournalVersion GetVersion() const { return journal_.GetState().position.GetVersion(); }
-  // Whether the latest writer that a read has reported has declared that it writes through (F3).
+  // Whether no writer can be writing behind (F3). A snapshot has none, nor does a new clone.
   bool IsWriteThrough() const;
 
   // Refreshes, and at once calls `take_state`. If that succeeds, the reader is retired: it has no

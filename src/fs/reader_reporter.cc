@@ -10,7 +10,8 @@ namespace {
 
 constexpr Duration kStateCheckInterval = 1s;
 constexpr Duration kWriteThroughTimeout = 5s;
-constexpr Duration kNewWriterWarningInterval = 1min;
+// The part of a longer refresh is an outage of this reader, which says nothing about the writer.
+constexpr Duration kMaxCountedPollTime = 500ms;
 constexpr Duration kWriteThroughPollInterval = 20ms;
 // A database has no file open at times, and its next open should not wait for the writer.
 constexpr Duration kWriteThroughLinger = 30s;
@@ -31,35 +32,22 @@ void ReaderReporter::SetReadWriteFileCount(size_t count) {
 }
 
 Task<Errno> ReaderReporter::RefreshUntilWriteThrough() {
-  const Instant start_time = clock_.Now();
-  Instant deadline = start_time + kWriteThroughTimeout;
-  for (std::optional<Task<Status>> request;; co_await Sleep(clock_, kWriteThroughPollInterval)) {
+  std::optional<Task<Status>> request;
+  for (Duration waiting_time{}; waiting_time < kWriteThroughTimeout;) {
+    const Instant poll_time = clock_.Now();
+    if (request) co_await Sleep(clock_, kWriteThroughPollInterval);
     if (const Errno error = co_await reader_.Refresh()) co_return error;
     if (reader_.IsRetired()) co_return ESTALE;
     if (reader_.IsWriteThrough()) co_return 0;
     write_through_end_time_ = clock_.Now() + kWriteThroughLinger;
     if (!request) request = PublishState();
-    if (reader_.GetMetadata().GetWriteThroughEpoch() != 0) {  // That writer has been fenced.
-      if (read_write_file_count_ == 0) co_return 0;
-      if (clock_.Now() >= start_time + kWriteThroughTimeout) LogWaitForNewWriter();
-      deadline = clock_.Now() + kWriteThroughTimeout;
-    }
-    if (clock_.Now() >= deadline) break;
+    waiting_time += std::min(clock_.Now() - poll_time, kMaxCountedPollTime);
   }
   spdlog::warn(
       "cannot serve a file that is opened with O_RDWR, because the writer has not stopped writing "
       "behind within {}; check that it and the controllers run, or promote this reader",
       FormatDuration(kWriteThroughTimeout));
   co_return EROFS;
-}
-
-void ReaderReporter::LogWaitForNewWriter() {
-  if (clock_.Now() < next_warning_time_) return;
-  next_warning_time_ = clock_.Now() + kNewWriterWarningInterval;
-  spdlog::warn(
-      "calls wait while a file is open with O_RDWR, because writer epoch {} has declared no write "
-      "mode; start a writer that is newer than 0.2.0, or promote this reader",
-      volume_.GetObservedWriterEpoch());
 }
 
 Task<Status> ReaderReporter::WithdrawState() {

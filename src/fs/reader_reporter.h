@@ -16,8 +16,7 @@ class ReaderReporter {
   // While `count` is positive, and for a while after, the writer is asked to write through.
   void SetReadWriteFileCount(size_t count);
   // As Reader::Refresh, and then waits until every write that has returned on the writer is
-  // visible (F3). Fails with EROFS if it keeps writing behind. Waits for a writer without a
-  // declared mode only while the count above is positive, but without a timeout.
+  // visible (F3). Fails with EROFS if it keeps writing behind.
   Task<Errno> RefreshUntilWriteThrough();
   Task<Status> PublishState() { return publication_.Call(); }
   Task<Status> WithdrawState();
@@ -26,7 +25,6 @@ class ReaderReporter {
   bool NeedsWriteThrough() const {
     return read_write_file_count_ > 0 || clock_.Now() < write_through_end_time_;
   }
-  void LogWaitForNewWriter();
   ReaderState BuildState() const;
   Task<Status> SendState();
   Task<> PublishPeriodically();
@@ -41,7 +39,6 @@ class ReaderReporter {
   JournalVersion settled_version_ = reader_.GetVersion();
   std::string published_state_;
   Instant next_publication_time_ = Instant::min();
-  Instant next_warning_time_ = Instant::min();
   bool is_withdrawn_ = false;
   CoalescedCall publication_;
   Task<> publisher_;

@@ -13,6 +13,7 @@ class MeasuredVolume final : public Volume {
   VolumeId GetId() const override { return volume_->GetId(); }
   WriterEpoch GetWriterEpoch() const override { return volume_->GetWriterEpoch(); }
   WriterEpoch GetObservedWriterEpoch() const override { return volume_->GetObservedWriterEpoch(); }
+  const SnapshotInfo* GetSnapshot() const override { return volume_->GetSnapshot(); }
   uint64_t GetSizeBytes() const override { return volume_->GetSizeBytes(); }
   Task<Status> RefreshSize(Duration timeout) override { return volume_->RefreshSize(timeout); }
   uint64_t GetMaxWriteBytes() const override { return volume_->GetMaxWriteBytes(); }

@@ -125,21 +125,23 @@ TEST_F(MountTest, ReadWriteOpenIsRefusedBesideWriterThatDeclaresNoMode) {
   EXPECT_EQ(Run(replica_->OpenFile(file, /*is_read_write=*/true)), 0);
 }
 
-TEST_F(MountTest, ReaderWaitsBesideLaterWriterThatDeclaresNoMode) {
+TEST_F(MountTest, ReadWriteFileIsReadAfterFenceWithoutWriter) {
+  scheduler.RunFor(1s);
+  ++storage.writer_epoch;  // As after a failed open, an import or a metadata restore.
   ASSERT_EQ(Run(replica_->OpenFile(file_, /*is_read_write=*/true)), 0);
-  primary_.reset();
-  RestartWriter();  // Serves no readers, as in release 0.2.0.
-  storage.full_range = writer->GetMetadata().GetInode(file_).extents.FindExtents()[0].volume_range;
-  ASSERT_EQ(Run(writer->Write(file_, 0, Buffer::CopyFrom("b"))), 0);
   Task<ReadResult> read = replica_->Read(file_, {0, 1});
-  Task<Errno> confirmation = replica_->ConfirmMetadata();
-  scheduler.RunFor(2min);
-  ASSERT_TRUE(read.IsRunning() && confirmation.IsRunning());
-  storage.full_range = {};
-  ASSERT_EQ(Run(writer->Sync(file_)), 0);
-  primary_ = OpenMount(AccessMode::kWriter);
-  EXPECT_EQ(Run(std::move(read)).data.view(), "b");
-  EXPECT_EQ(Run(std::move(confirmation)), 0);
+  scheduler.RunFor(1s);
+  ASSERT_TRUE(read.IsDone());
+  EXPECT_EQ(read.TakeResult().data.view(), "a");
+}
+
+TEST_F(MountTest, ReadWriteFileIsReadInCloneOfWriterThatWroteBehind) {
+  ASSERT_TRUE(Run(primary_->GetWriter()->RequestWriteBehind()).ok());
+  primary_.reset();
+  storage.writer_epoch = 0;
+  replica_ = OpenMount(AccessMode::kReader);
+  ASSERT_EQ(Run(replica_->OpenFile(file_, /*is_read_write=*/true)), 0);
+  EXPECT_EQ(Run(replica_->Read(file_, {0, 1})).data.view(), "a");
 }
 
 TEST_F(MountTest, ReaderOpensFileAndIsPromotedAfterFenceWithoutWriter) {
