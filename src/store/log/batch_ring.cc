@@ -42,14 +42,16 @@ BatchItems BatchRing::SelectOldestEntries(uint64_t step_bytes, uint64_t max_batc
   return items;
 }
 
-LogBatch& BatchRing::AddRecoveredBatch(uint64_t position) {
+LogBatch& BatchRing::AddRecoveredBatch(uint64_t position, uint32_t generation) {
   CLEAT_CHECK(position < head_position_ && unfinished_batches_.empty());
-  return batches_.emplace_back(LogBatch{.position = position, .is_durable = true});
+  return batches_.emplace_back(
+      LogBatch{.position = position, .generation = generation, .is_durable = true});
 }
 
-LogBatch& BatchRing::BeginBatch(uint64_t batch_bytes) {
+LogBatch& BatchRing::BeginBatch(uint64_t batch_bytes, uint32_t generation) {
   CLEAT_CHECK(batch_bytes != 0 && batch_bytes % kBlockBytes == 0);
-  LogBatch& batch = batches_.emplace_back(LogBatch{.position = head_position_});
+  LogBatch& batch =
+      batches_.emplace_back(LogBatch{.position = head_position_, .generation = generation});
   unfinished_batches_.push_back(&batch);
   head_position_ += batch_bytes;
   return batch;

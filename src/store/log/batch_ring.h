@@ -24,8 +24,8 @@ class BatchRing {
   BatchItems SelectOldestEntries(uint64_t step_bytes, uint64_t max_batch_bytes) const;
 
   // In order, and before any BeginBatch.
-  LogBatch& AddRecoveredBatch(uint64_t position);
-  LogBatch& BeginBatch(uint64_t batch_bytes);
+  LogBatch& AddRecoveredBatch(uint64_t position, uint32_t generation);
+  LogBatch& BeginBatch(uint64_t batch_bytes, uint32_t generation);
   void MarkDurable(LogBatch& batch);
 
  private:

@@ -29,7 +29,7 @@ Log::Log(Runtime& runtime, DiskScheduler& disk, LogFile file, uint64_t cache_byt
       ring_(GetSuperblock().durable_position),
       requested_position_(ring_.GetHeadPosition()) {
   for (RecoveredBatch& source : batches) {
-    LogBatch& batch = ring_.AddRecoveredBatch(source.position);
+    LogBatch& batch = ring_.AddRecoveredBatch(source.position, source.generation);
     for (RecoveredEntry& found : std::exchange(source.entries, {})) {
       auto entry = std::make_shared<LogEntry>(found.descriptor, Buffer());
       entry->payload_bytes_ = found.payload_bytes;
@@ -217,7 +217,7 @@ Task<> Log::WriteBatch(BatchItems items, bool is_requested, const Lane* lane) {
   std::ranges::copy(ViewBytes(header), parts.front().data());
 
   const uint64_t batch_bytes = GetBatchBytes(data_bytes - sizeof(header));
-  LogBatch& batch = ring_.BeginBatch(batch_bytes);
+  LogBatch& batch = ring_.BeginBatch(batch_bytes, static_cast<uint32_t>(GetGeneration()));
   CLEAT_CHECK(GetUsedBytes() <= limits_.capacity_bytes);
   BatchEncoding encoding{
       .encoder = {GetGeneration(), batch.position, std::move(parts), file_.GetSectorCrcs()}};
@@ -361,7 +361,8 @@ Task<Result<Buffer>> Log::ReadFromBatch(LogBatch& batch, ByteRange data_range) {
   CLEAT_COVER("store_read_payload_from_log");
   ++batch.reader_count;
   Buffer payload = Buffer::AllocateAligned(data_range.length);
-  const Status status = co_await file_.ReadBatchData(batch.position, data_range, payload.data());
+  const Status status =
+      co_await file_.ReadBatchData(batch.position, batch.generation, data_range, payload.data());
   --batch.reader_count;
   reclaimer_.ScheduleReclaim();
   if (!status.ok()) co_return status;

@@ -76,6 +76,7 @@ class LogEntry {
 
 struct LogBatch {
   uint64_t position = 0;
+  uint32_t generation = 0;
   bool is_durable = false;
   uint32_t entry_count = 0;  // Entries not yet released or copied forward.
   uint32_t reader_count = 0;

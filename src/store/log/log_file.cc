@@ -143,7 +143,8 @@ Task<Result<Buffer>> LogFile::Read(uint64_t position, uint64_t length) {
   co_return joined;
 }
 
-Task<Status> LogFile::ReadBatchData(uint64_t batch_position, ByteRange data_range, char* output) {
+Task<Status> LogFile::ReadBatchData(uint64_t batch_position, uint64_t generation,
+                                    ByteRange data_range, char* output) {
   const uint64_t data_offset = superblock_.GetBlockDataOffset(batch_position);
   const uint64_t data_bytes = kBlockBytes - data_offset;
   const uint64_t end_index = AlignUp(data_range.end(), data_bytes) / data_bytes;
@@ -154,7 +155,9 @@ Task<Status> LogFile::ReadBatchData(uint64_t batch_position, ByteRange data_rang
     for (size_t offset = 0; offset < length; offset += kBlockBytes, ++index) {
       const std::string_view block = blocks.view().substr(offset, kBlockBytes);
       const uint64_t position = batch_position + index * kBlockBytes;
-      if (ParseLogBlockHeader(block).position != position || !HasValidLogChecksum(block)) {
+      const LogBlockHeader header = ParseLogBlockHeader(block);
+      if (header.position != position || header.generation != generation ||
+          !HasValidLogChecksum(block)) {
         co_return Status(StatusCode::kCorruptData, "the log block at position {} is damaged",
                          position);
       }

@@ -35,8 +35,10 @@ class LogFile {
   Task<Status> Write(uint64_t position, Buffer blocks, Durability durability = Durability::kDurable,
                      BufferProcessor fill = nullptr);
   Task<Result<Buffer>> Read(uint64_t position, uint64_t length);
-  // Verifies and copies `data_range` of a batch's data. Fails with kCorruptData.
-  Task<Status> ReadBatchData(uint64_t batch_position, ByteRange data_range, char* output);
+  // Verifies and copies `data_range` of a batch's data. Fails with kCorruptData. Positions repeat
+  // after recovery has dropped a batch, so only `generation` tells that batch's blocks apart.
+  Task<Status> ReadBatchData(uint64_t batch_position, uint64_t generation, ByteRange data_range,
+                             char* output);
 
  private:
   LogFile(std::shared_ptr<File> file, Superblock superblock)

@@ -27,6 +27,7 @@ struct ScannedBatch {
   std::string directory;           // Shorter than `directory_bytes` if one of its blocks is absent.
   uint32_t next_block_index = 0;   // After the last intact block.
   std::vector<ByteRange> missing;  // Ranges of the batch's data before `next_block_index`.
+  bool is_stale = false;  // It was dropped, and the write that replaced its first block is lost.
 
   uint64_t GetEndPosition() const {
     return first_block.position + first_block.batch_block_count * kBlockBytes;
@@ -140,7 +141,13 @@ class LogScanner {
                           .directory_bytes = batch.directory_bytes,
                           .directory_crc = batch.directory_crc});
     }
-    if (!ContinuesLastBatch(header)) return;
+    if (!ContinuesLastBatch(header)) {
+      if (is_intact && !batches_.empty() && header.position < batches_.back().GetEndPosition() &&
+          header.generation > batches_.back().first_block.generation) {
+        batches_.back().is_stale = true;
+      }
+      return;
+    }
     ScannedBatch& batch = batches_.back();
     batch.directory += data.substr(0, batch.directory_bytes - batch.directory.size());
     if (!is_intact) return;
@@ -204,8 +211,9 @@ Task<Status> ScanRing(LogFile& file, LogScanner& scanner) {
 }
 
 std::optional<RecoveredBatch> ParseDirectory(const ScannedBatch& scanned) {
-  if (scanned.directory.size() != scanned.directory_bytes) return std::nullopt;
-  RecoveredBatch batch{scanned.first_block.position, scanned.GetEndPosition()};
+  if (scanned.is_stale || scanned.directory.size() != scanned.directory_bytes) return std::nullopt;
+  RecoveredBatch batch{scanned.first_block.position, scanned.GetEndPosition(),
+                       scanned.first_block.generation};
   uint64_t payload_offset = sizeof(BatchHeader) + scanned.directory_bytes;
   if (!scanned.IsIntact({0, payload_offset})) {
     // Zeros would pass for an empty directory.

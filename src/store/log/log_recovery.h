@@ -18,6 +18,7 @@ struct RecoveredEntry {
 struct RecoveredBatch {
   uint64_t position = 0;
   uint64_t end_position = 0;
+  uint32_t generation = 0;
   std::vector<RecoveredEntry> entries;
 };
 

@@ -28,6 +28,7 @@ struct MergedEntry {
   std::string descriptor;
   LogFile* source = nullptr;
   uint64_t batch_position = 0;
+  uint32_t batch_generation = 0;
   ByteRange payload_range;  // In the batch's data.
   bool is_payload_lost = false;
 };
@@ -40,8 +41,8 @@ Task<Status> RemoveIfPresent(Disk& disk, std::string name) {
 Task<Result<Buffer>> ReadOldPayload(const MergedEntry& entry) {
   const Buffer payload = AllocateZeros(entry.payload_range.length);
   if (payload.empty() || entry.is_payload_lost) co_return payload;
-  const Status status = co_await entry.source->ReadBatchData(entry.batch_position,
-                                                             entry.payload_range, payload.data());
+  const Status status = co_await entry.source->ReadBatchData(
+      entry.batch_position, entry.batch_generation, entry.payload_range, payload.data());
   // Not kCorruptData: the next attempt's scan finds the damage, and confines it to one replica.
   if (!status.ok()) co_return Status(StatusCode::kIoError, "{}", status);
   co_return payload;
@@ -123,6 +124,7 @@ class LogMerger {
           records.emplace_back(
               *record, MergedEntry{.source = &file,
                                    .batch_position = batch.position,
+                                   .batch_generation = batch.generation,
                                    .payload_range = {entry.payload_offset, entry.payload_bytes},
                                    .is_payload_lost = entry.is_payload_damaged});
         } else if (auto* metadata = std::get_if<ReplicaMetadata>(&descriptor)) {
