@@ -172,6 +172,9 @@ struct ShardEvents {
 };
 
 struct ShardOptions {
+  // The delay between two scrubs of what only a start reads. Each then ends within the interval.
+  Duration GetDiskScrubDelay() const { return std::max<Duration>(scrub_interval / 2, 500ms); }
+
   uint64_t cluster_id = 0;
   uint64_t boot_count = 0;
   bool has_unconfirmed_replicas = false;  // The last process did not record a clean stop (M5).

@@ -115,6 +115,7 @@ Task<Result<RangeDigest>> ChunkReader::DigestAt(ByteRange range, Seq seq, uint64
     co_return Status(StatusCode::kConflict, "seq {} is outside the replica's range of {} to {}",
                      seq, min_seq, records_.GetContiguousSeq());
   }
+  if (range.offset == 0) std::ignore = owner_.ScrubFiles();  // So `volume verify` covers them too.
   const OperationBarrier::Token token = image_.BeginRead();
   CheckpointOverlay overlay;
   CLEAT_CO_RETURN_IF_ERROR(co_await image_.CollectOverlay(range, seq, overlay));

@@ -12,6 +12,7 @@
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "store/image/image_id.h"
+#include "store/log/log_scrubber.h"
 #include "store/replica/admission_control.h"
 #include "store/replica/local_replica.h"
 #include "store/store_files.h"
@@ -93,6 +94,7 @@ class LocalStore final : public Store {
   }
   std::vector<uint64_t> GetPositionOffsets() const override { return position_offsets_; }
   Task<Status> CheckFiles() override;
+  Task<Status> Scrub(uint64_t max_unused_bytes) override;
   void SetFailureHandler(Callback<void(const Status&)> handler) override;
 
  private:
@@ -112,6 +114,7 @@ class LocalStore final : public Store {
   Task<Status> RecoverOverflowFile(std::string name);
   Task<> RemoveUnusableFiles();
   Task<> RemoveUnneededFile(std::string name);
+  Task<> RunScrub(uint64_t max_unused_bytes, Promise<Status> result);
   void HandleFailure();
 
   Runtime runtime_;
@@ -428,6 +431,25 @@ Task<Status> LocalStore::CheckFiles() {
     co_await replica->CheckImageFile();
   }
   co_return Status();
+}
+
+Task<Status> LocalStore::Scrub(uint64_t max_unused_bytes) {
+  const Promise<Status> result;
+  tasks_.Add(RunScrub(max_unused_bytes, result));
+  return result.GetTask();
+}
+
+Task<> LocalStore::RunScrub(uint64_t max_unused_bytes, Promise<Status> result) {
+  Status failure;
+  for (const ChunkId chunk : ListReplicas()) {
+    co_await disk_scheduler_.WaitForSlice(WorkClass::kRepair);
+    if (!FindReplica(chunk)) continue;
+    const Status status = co_await replicas_[chunk]->ScrubFiles();
+    if (failure.ok()) failure = status;
+  }
+  LogScrubber scrubber(runtime_.clock, disk_scheduler_, log_);
+  const Status log_status = co_await scrubber.ScrubLog(max_unused_bytes);
+  result.Set(log_status.ok() ? failure : log_status);
 }
 
 void LocalStore::SetFailureHandler(Callback<void(const Status&)> handler) {

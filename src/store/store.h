@@ -123,6 +123,10 @@ class Store {
   // open again. Drop the Task before the store is destroyed. On a disk that is low on space, it
   // also starts the checkpoints that would free some.
   virtual Task<Status> CheckFiles() = 0;
+  // Verifies what only a start reads, and rewrites what is damaged: the log, with at most
+  // `max_unused_bytes` of its free space, the summaries of layers, and the files of request tables.
+  // Fails if damage remains. One call at a time. It continues if the Task is dropped.
+  virtual Task<Status> Scrub(uint64_t max_unused_bytes) = 0;
 
   // `handler` runs once, when a write or a sync has failed. The store is then out of service.
   virtual void SetFailureHandler(Callback<void(const Status&)> handler) = 0;

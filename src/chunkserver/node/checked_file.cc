@@ -49,7 +49,14 @@ Task<Result<std::string>> ReadCheckedFile(Disk& disk, std::string name) {
   co_return contents;
 }
 
-Task<Status> OverwriteCheckedFile(Disk& disk, std::string name, std::string contents) {
+Task<bool> IsCheckedFileLost(Disk& disk, std::string name) {
+  const StatusCode code = (co_await ReadCheckedFile(disk, std::move(name))).status().code();
+  co_return code == StatusCode::kCorruptData || code == StatusCode::kIoError ||
+      code == StatusCode::kNotFound;
+}
+
+Task<Status> OverwriteCheckedFile(Disk& disk, std::string name, std::string contents,
+                                  OpenMode mode) {
   FileHeader header{.content_bytes = contents.size()};
   header.crc = ComputeChecksum(header, contents);
   const Buffer buffer =
@@ -57,7 +64,7 @@ Task<Status> OverwriteCheckedFile(Disk& disk, std::string name, std::string cont
   char* end =
       std::ranges::copy(contents, std::ranges::copy(ViewBytes(header), buffer.data()).out).out;
   std::fill(end, buffer.data() + buffer.size(), 0);
-  CLEAT_CO_ASSIGN_OR_RETURN(const auto file, co_await disk.Open(name, OpenMode::kCreate));
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto file, co_await disk.Open(name, mode));
   std::vector<Buffer> buffers = {buffer};
   CLEAT_CO_RETURN_IF_ERROR(co_await file->Write(0, std::move(buffers), Durability::kUnsynced));
   CLEAT_CO_RETURN_IF_ERROR(co_await file->Sync());

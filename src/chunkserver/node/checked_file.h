@@ -12,8 +12,12 @@ namespace cleat {
 // with kCorruptData.
 Task<Result<std::string>> ReadCheckedFile(Disk& disk, std::string name);
 
+// Returns whether a start would not get the file's contents. A concurrent write may cause that too.
+Task<bool> IsCheckedFileLost(Disk& disk, std::string name);
+
 // Durably overwrites the file in place, so an existing file needs no free space. Atomic only if the
 // header and the contents fit in one sector.
-Task<Status> OverwriteCheckedFile(Disk& disk, std::string name, std::string contents);
+Task<Status> OverwriteCheckedFile(Disk& disk, std::string name, std::string contents,
+                                  OpenMode mode = OpenMode::kCreate);
 
 }  // namespace cleat

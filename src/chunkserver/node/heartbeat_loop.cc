@@ -4,6 +4,8 @@
 
 #include "base/test_hooks.h"
 #include "base/tuning.h"
+#include "chunkserver/node/checked_file.h"
+#include "chunkserver/node/disk_monitor.h"
 #include "chunkserver/node/startup.h"
 #include "rpc/heartbeat_methods.h"
 
@@ -44,6 +46,7 @@ Task<Status> HeartbeatLoop::Run(Callback<> on_ready) {
   const Task<> summary_load = summary_.Load();
   co_await archive_.Load();
   co_await summary_load;
+  const Task<> file_scrubs = RunFileScrubs();
   next_periodic_at_ = context_.Now();
   for (;;) {
     heartbeat_requested_ = {};
@@ -81,6 +84,27 @@ Task<Status> HeartbeatLoop::Run(Callback<> on_ready) {
     heartbeat_finished_.NotifyAll();
     if (failure_count_ == 0) co_await WaitForNextHeartbeat(sent_at);
   }
+}
+
+Task<> HeartbeatLoop::RunFileScrubs() {
+  for (;;) {
+    co_await Sleep(context_.runtime.clock, context_.options.shard.GetDiskScrubDelay());
+    if (context_.is_stopping_shards) co_return;
+    co_await ScrubIdentityFile();
+    co_await archive_.Scrub();
+    co_await summary_.Scrub();
+    co_await revocations_.Scrub();
+    co_await versions_.Scrub();
+  }
+}
+
+Task<> HeartbeatLoop::ScrubIdentityFile() {
+  const std::string name(kIdentityFileName);
+  if (!co_await IsCheckedFileLost(context_.disk, name) || context_.is_stopping_shards) co_return;
+  // A wiped directory must stay empty.
+  const Status status = co_await OverwriteCheckedFile(
+      context_.disk, name, context_.identity.SerializeAsString(), OpenMode::kExisting);
+  spdlog::warn("the identity file is damaged or unreadable; rewriting it: {}", status);
 }
 
 void HeartbeatLoop::RequestHeartbeat() {

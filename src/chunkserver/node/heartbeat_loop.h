@@ -49,6 +49,9 @@ class HeartbeatLoop {
   Task<Status> UpdateShard(AssignmentUpdate update);
   Task<> WaitForNextHeartbeat(Instant sent_at);
   bool IsControllerUnreachable() const;
+  // Rewrites those files of the control thread that a start could not read.
+  Task<> RunFileScrubs();
+  Task<> ScrubIdentityFile();
 
   NodeContext& context_;
   RevocationArchive& revocations_;

@@ -43,6 +43,14 @@ Task<> RecordArchive::Load() {
   }
 }
 
+Task<> RecordArchive::Scrub() {
+  for (size_t index = 0; index < kFileCount && !records_.empty(); ++index) {
+    if (!co_await IsCheckedFileLost(context_.disk, GetFileName(index))) continue;
+    if (!saver_.IsRunning()) next_file_index_ = index;
+    ScheduleSave();
+  }
+}
+
 void RecordArchive::Update(uint64_t version, const std::vector<ChunkRecord>& records) {
   bool is_urgent = urgent_version_ == 0 && !records.empty();
   for (const ChunkRecord& record : records) {

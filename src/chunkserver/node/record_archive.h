@@ -21,6 +21,8 @@ class RecordArchive {
       : context_(context), on_saved_(std::move(on_saved)) {}
 
   Task<> Load();
+  // Saves again if a file is damaged.
+  Task<> Scrub();
   // `records` are the changes in assignment `version`. A new chunk, a change of its members,
   // learner or initial writer epoch, a restore and the end of a forced recovery are saved at once.
   // A failed save is repeated.

@@ -45,6 +45,16 @@ Task<> RevocationArchive::Load() {
   });
 }
 
+Task<> RevocationArchive::Scrub() {
+  for (size_t index = 0; index < kRevocationFileCount && saved_count_ != 0; ++index) {
+    if (!co_await IsCheckedFileLost(context_.disk, GetRevocationFileName(index)) ||
+        saver_.IsRunning())
+      continue;
+    next_file_index_ = index;
+    saved_count_ = 0;
+  }
+}
+
 void RevocationArchive::SaveIfChanged() {
   if (saved_count_ < context_.rpc.GetRevocations().GetIds().size() && !saver_.IsRunning()) {
     saver_ = Save();

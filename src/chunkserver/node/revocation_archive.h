@@ -17,6 +17,8 @@ class RevocationArchive {
 
   // Call once, before the node contacts a controller.
   Task<> Load();
+  // Makes the next SaveIfChanged save again if a file is damaged.
+  Task<> Scrub();
   // Saves the list if the files lack a part of it. Call periodically, once the node has registered.
   void SaveIfChanged();
 

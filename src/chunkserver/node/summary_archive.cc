@@ -38,6 +38,16 @@ Task<> SummaryArchive::Load() {
   if (matching_count == kSummaryFileCount) saved_digest_ = digest_;
 }
 
+Task<> SummaryArchive::Scrub() {
+  for (size_t index = 0; index < kSummaryFileCount && !summary_.empty(); ++index) {
+    if (!co_await IsCheckedFileLost(context_.disk, GetSummaryFileName(index)) || saver_.IsRunning())
+      continue;
+    next_file_index_ = index;
+    saved_digest_ = 0;
+    saver_ = SaveUntilCurrent();
+  }
+}
+
 void SummaryArchive::Apply(const proto::HeartbeatResponse& response) {
   if (!response.cluster_summary().empty()) {
     summary_ = response.cluster_summary();

@@ -13,6 +13,8 @@ class SummaryArchive {
       : context_(context), on_saved_(std::move(on_saved)) {}
 
   Task<> Load();
+  // Saves again if a file is damaged.
+  Task<> Scrub();
   // Saves the response's summary, if it has one. A failed save is repeated.
   void Apply(const proto::HeartbeatResponse& response);
   // Adds the digests, and to a complete report the summary.

@@ -38,6 +38,12 @@ void VersionArchive::ApplyResponse(const proto::HeartbeatResponse& response) {
   if (!saver_.IsRunning() && saved_version_ < context_.known_version) saver_ = Save();
 }
 
+Task<> VersionArchive::Scrub() {
+  if (co_await IsCheckedFileLost(context_.disk, std::string(kVersionArchiveFileName))) {
+    saved_version_ = 0;
+  }
+}
+
 void VersionArchive::AddStats(proto::NodeStats& stats) const {
   stats.set_is_saving_version_gap(is_saving_gap_);
   for (const VersionGap& gap : context_.version_gaps) {

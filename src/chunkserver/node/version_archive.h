@@ -21,6 +21,8 @@ class VersionArchive {
 
   // Saves in the background. Call before the response's assignment is applied.
   void ApplyResponse(const proto::HeartbeatResponse& response);
+  // Makes the next ApplyResponse save again if the file is damaged.
+  Task<> Scrub();
   void AddStats(proto::NodeStats& stats) const;
 
  private:

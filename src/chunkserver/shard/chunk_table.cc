@@ -156,6 +156,19 @@ Task<> ChunkTable::RunFileChecks() {
   HandleDiskFailure(status);
 }
 
+// Local, because the scrubs of a chunk pause while one of its members is absent.
+Task<> ChunkTable::RunDiskScrubs() {
+  const Duration interval = context_.options.GetDiskScrubDelay();
+  const double max_unused_bytes = std::chrono::duration<double>(interval).count() *
+                                  static_cast<double>(context_.options.scrub_bytes_per_second);
+  for (Duration delay = interval; !is_stopped_;) {
+    co_await Sleep(context_.runtime.clock, delay);
+    const Status status = co_await context_.store.Scrub(
+        static_cast<uint64_t>(std::min<double>(max_unused_bytes, kTiB)));
+    delay = status.ok() ? interval : std::min<Duration>(interval, 10 * kScrubRetryDelay);
+  }
+}
+
 Chunk* ChunkTable::FindChunk(ChunkId id) const {
   const auto entry = active_chunks_.find(id);
   return entry == active_chunks_.end() ? nullptr : entry->second;

@@ -41,6 +41,7 @@ class ChunkTable {
   };
 
   Task<> RunFileChecks();
+  Task<> RunDiskScrubs();
   // Returns whether it began to create a replica.
   bool Assign(ChunkAssignment assignment);
   void Unassign(ChunkId id);
@@ -63,6 +64,7 @@ class ChunkTable {
   std::map<ChunkId, Entry> entries_;
   TaskGroup version_writes_;
   Task<> file_checks_;
+  Task<> disk_scrubs_ = RunDiskScrubs();
 };
 
 }  // namespace cleat

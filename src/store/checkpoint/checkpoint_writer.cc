@@ -1,5 +1,7 @@
 #include "store/checkpoint/checkpoint_writer.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -173,16 +175,35 @@ Task<Status> CheckpointWriter::InstallCheckpoint(Checkpoint checkpoint,
   layers_.MarkDeletedLayers(snapshots);
   if (seq >= next.floor.seq || CLEAT_MUTATION("any_copy_clears_floor")) next.floor = {};
   if (seq >= next.overflow_seq) next.overflow_seq = 0;
-  next.has_request_table_file = table_file != nullptr;
-  const auto old_file = std::exchange(request_table_file_, std::move(table_file));
-  CLEAT_CO_RETURN_IF_ERROR(co_await metadata_.SaveNext(is_requested));
-  if (old_file) old_file->Release();
+  CLEAT_CO_RETURN_IF_ERROR(co_await SaveWithRequestTable(std::move(table_file), is_requested));
   image_.RebuildApplying();
   co_await image_.WaitForEarlierReads();
   do {
     co_await context_.images.scheduler.WaitForSlice(WorkClass::kCheckpoint);
   } while (records_.DropCheckpointed(seq, kItemsPerSlice));
   co_return Status();
+}
+
+Task<Status> CheckpointWriter::SaveWithRequestTable(std::shared_ptr<OverflowFile> table_file,
+                                                    bool is_requested) {
+  metadata_.GetNext().has_request_table_file = table_file != nullptr;
+  const auto old_file = std::exchange(request_table_file_, std::move(table_file));
+  CLEAT_CO_RETURN_IF_ERROR(co_await metadata_.SaveNext(is_requested));
+  if (old_file) old_file->Release();
+  co_return Status();
+}
+
+Task<Status> CheckpointWriter::ScrubRequestTable() {
+  const std::shared_ptr<OverflowFile> file = request_table_file_;
+  if (!file) co_return Status();
+  const Status status = co_await file->Verify();
+  if (status.ok()) co_return status;
+  const ReplicaImage::Lock lock = co_await image_.AcquireLock();
+  if (file != request_table_file_ || !metadata_.CheckUsable().ok()) co_return Status();
+  CLEAT_COVER("store_repaired_request_table");
+  spdlog::warn("the request table of chunk {} is rewritten: {}", metadata_.GetChunk(), status);
+  auto table_file = co_await StoreRequestTable(metadata_.GetNext().checkpoint);
+  co_return co_await SaveWithRequestTable(std::move(table_file), /*is_requested=*/false);
 }
 
 // The table is the payload of a record of epoch zero, which is never live.

@@ -31,11 +31,15 @@ class CheckpointWriter {
 
   // Takes a record of epoch zero from an overflow file, or releases it if it is not needed.
   Task<> RecoverRequestTable(LoggedRecord record);
+  // Stores the request table again if its file is damaged. The Task must be awaited.
+  Task<Status> ScrubRequestTable();
   bool HasRequestTableFile() const { return request_table_file_ != nullptr; }
   void ReleaseRequestTableFile();
 
  private:
   bool ShouldMergeGenerations() const;
+  // Saves the next metadata, whose request table is in `table_file` unless that is null.
+  Task<Status> SaveWithRequestTable(std::shared_ptr<OverflowFile> table_file, bool is_requested);
   // Applies the deletions of snapshots among the final records, ahead of their checkpoint: that may
   // need the space which they free.
   Task<Status> ApplyDeletions();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstring>
 #include <limits>
+#include <ranges>
 
 #include "base/blocks.h"
 #include "base/crc32c.h"
@@ -328,8 +329,12 @@ Task<> Image::ReadPages(uint64_t first_index, TablePages pages) {
 Task<TablePages> Image::ReloadTablePages(ByteRange range) {
   const uint64_t first_index = range.offset / kTablePageSpanBytes;
   const uint64_t end_index = AlignUp(range.end(), kTablePageSpanBytes) / kTablePageSpanBytes;
-  for (uint64_t index = first_index; index < end_index; ++index) {
-    if (IsMapped(index)) context_.pages.EraseUnlessPinned({cache_key_, index});
+  for (const std::shared_ptr<Image>& image : std::views::reverse(stack_.GetImages())) {
+    if (image->number_ > number_) continue;
+    if (image->number_ < number_ && image->max_seq_ != kUnknownSeq) break;
+    for (uint64_t index = first_index; index < end_index; ++index) {
+      if (image->IsMapped(index)) context_.pages.EraseUnlessPinned({image->cache_key_, index});
+    }
   }
   return LoadPages(first_index, end_index);
 }
@@ -554,11 +559,6 @@ Task<Result<BlockRun>> Image::FindRun(ByteRange range, Seq changed_after) {
   co_return run;
 }
 
-Task<Status> ReserveSummarySlots(File& file) {
-  CLEAT_CO_RETURN_IF_ERROR(co_await file.Allocate({GetSummaryOffset(1), kReservedSummaryBytes}));
-  co_return co_await file.Allocate({GetSummaryOffset(0), kReservedSummaryBytes});
-}
-
 Task<Result<VerifiedBytes>> Image::ReadFromLayer(ByteRange range, LayerNumber max_number) {
   const OperationBarrier::Token token = stack_.GetReaders().BeginOperation();
   Image* const owner = stack_.FindPageOwner(range.offset / kTablePageSpanBytes, max_number);
@@ -629,49 +629,6 @@ Task<Result<std::vector<BlockRun>>> Image::ListChangedRuns(ByteRange range, Chan
     runs.back().seq = std::max(runs.back().seq, table.GetSeq(offset));
   }
   co_return runs;
-}
-
-Task<Result<uint32_t>> Image::StoreSummary(uint32_t slot_index) {
-  const std::string encoded = EncodeSummary(summary_);
-  const auto length = static_cast<uint32_t>(encoded.size());
-  const Buffer bytes = AllocateZeros(AlignUp(sizeof(length) + length, kBlockBytes));
-  CLEAT_CHECK(bytes.size() <= kSummarySlotBytes);
-  std::ranges::copy(encoded, std::ranges::copy(ViewBytes(length), bytes.data()).out);
-  const auto file = co_await OpenFile(OpenMode::kExisting);
-  if (!file.ok()) co_return Status(StatusCode::kUnavailable, "{}", file.status());
-  // The write would restore the size of a truncated file, and so hide the truncation.
-  if (const Status status = co_await CheckFile(); !status.ok()) {
-    co_return Status(StatusCode::kUnavailable, "{}", status);
-  }
-  if (number_ == 0) CLEAT_CO_RETURN_IF_ERROR(co_await ReserveSummarySlots(**file));
-  CLEAT_CO_RETURN_IF_ERROR(co_await (*file)->Write(GetSummaryOffset(slot_index), {bytes},
-                                                   Durability::kUnsyncedMetadata));
-  if (const Status status = co_await (*file)->Sync(); !status.ok()) {
-    co_return Status(StatusCode::kIoError, "sync failed: {}", status);
-  }
-  min_file_bytes_ = std::max(kLayerFileBytes, GetSummaryOffset(slot_index) + bytes.size());
-  co_return ComputeCrc32c(encoded);
-}
-
-Task<Status> Image::LoadSummary(uint32_t slot_index, uint32_t crc, uint64_t update_count) {
-  summary_.mapped_pages.assign(kTablePageCount / 64, UINT64_MAX);
-  summary_.page_generations.resize(kTablePageCount);
-  const uint64_t file_offset = GetSummaryOffset(slot_index);
-  CLEAT_CO_ASSIGN_OR_RETURN(Buffer bytes, co_await ReadFile({file_offset, kBlockBytes}));
-  std::string_view first_block = bytes.view();
-  const uint64_t length = *ConsumeStruct<uint32_t>(first_block);
-  if (length > first_block.size()) {
-    const uint64_t slot_bytes =
-        std::min(AlignUp(sizeof(uint32_t) + length, kBlockBytes), kSummarySlotBytes);
-    CLEAT_CO_ASSIGN_OR_RETURN(bytes, co_await ReadFile({file_offset, slot_bytes}));
-  }
-  const std::string_view encoded = bytes.view().substr(sizeof(uint32_t), length);
-  auto summary = ComputeCrc32c(encoded) == crc ? DecodeSummary(encoded) : std::nullopt;
-  if (!summary) co_return Status(StatusCode::kCorruptData, "{} has a damaged summary", file_name_);
-  min_file_bytes_ = std::max(kLayerFileBytes, file_offset + bytes.size());
-  summary_ = *std::move(summary);
-  summary_.update_count = update_count;
-  co_return Status();
 }
 
 void Image::ShareFile(Image& other) {

@@ -127,7 +127,8 @@ class Image {
   // See TablePage::GetMergedSeqs. Returns zeros if the table page is unreadable.
   Task<MergedSeqs> FindMergedSeqs(uint64_t offset);
   // Reads from disk the table pages of the span `range`, except those that are pinned. All reads
-  // are concurrent. The pages that could be read stay cached while the result exists.
+  // are concurrent. The pages that could be read stay cached while the result exists. It evicts
+  // those of the deleted layers directly below, which no snapshot's scan reloads.
   Task<TablePages> ReloadTablePages(ByteRange range);
   // Fails if the file is needed, and is truncated or persistently cannot be opened or created. The
   // Task may be dropped.
@@ -157,10 +158,15 @@ class Image {
   // No record after `seq` has changed a block of this image.
   void SetMaxSeq(Seq seq) { max_seq_ = seq; }
   // Makes the summary and all earlier writes durable, and returns the checksum for LoadSummary.
-  Task<Result<uint32_t>> StoreSummary(uint32_t slot_index);
+  // With `writes_copy`, the other slot gets a copy if there is space for it.
+  Task<Result<uint32_t>> StoreSummary(uint32_t slot_index, bool writes_copy);
+  // Reads the other slot if that of `slot_index` is lost, and returns whether it was not.
   // `update_count` includes the updates that were interrupted after the summary was stored. After a
   // failure, every block counts as damaged.
-  Task<Status> LoadSummary(uint32_t slot_index, uint32_t crc, uint64_t update_count);
+  Task<Result<bool>> LoadSummary(uint32_t slot_index, uint32_t crc, uint64_t update_count);
+  // Makes both slots hold the summary with checksum `crc`, which the durable metadata names. Fails
+  // with kCorruptData if neither a slot nor the memory has it, and otherwise as StoreSummary.
+  Task<Status> RepairSummary(uint32_t slot_index, uint32_t crc);
   // The layer below has the same contents in these spans, of which `data_bytes` are allocated here.
   Task<> UnmapSpans(ByteRange range, uint64_t data_bytes);
   // Punches out both slots of blocks that no read will reach, even after a crash.
@@ -223,6 +229,10 @@ class Image {
   Task<Result<VerifiedBytes>> ReadFragmentedBlock(uint64_t offset, PageGeneration generation);
   Task<Result<VerifiedBytes>> ReadAndVerify(ByteRange range, BlockState slot,
                                             BlockChecksums checksums);
+
+  // Returns the encoded summary. Fails with kCorruptData unless it has the checksum `crc`.
+  Task<Result<std::string>> ReadSummarySlot(uint32_t slot_index, uint32_t crc);
+  Task<Status> WriteSummarySlot(uint32_t slot_index, std::string encoded, bool writes_copy);
 
   // The first layer reserves its summary slots only when it is frozen.
   uint64_t GetInitialFileBytes() const { return number_ == 0 ? kImageFileBytes : kLayerFileBytes; }

@@ -195,7 +195,9 @@ Task<Status> LayerMerger::MoveNextSpans(Image& lower, Image& upper) {
     Layer& merged = layers_.GetLayer(lower.GetNumber());
     merged.is_updating = false;
     image_.SetLayerCut(merged, layers_.GetLayer(upper.GetNumber()).cut);
-    co_return co_await SaveAndRemoveFile(writer_.RemoveLayer(upper.GetNumber()));
+    CLEAT_CO_RETURN_IF_ERROR(co_await SaveAndRemoveFile(writer_.RemoveLayer(upper.GetNumber())));
+    std::ignore = co_await writer_.ScrubSummary(lower.GetNumber());
+    co_return Status();
   }
   // After a failure the stored summary still maps the spans, so their blocks must stay.
   status = co_await writer_.StoreSummary(upper);

@@ -21,15 +21,46 @@ LayerWriter::LayerWriter(const ReplicaParts& parts, SlotReclaimer& reclaimer)
 
 Task<Status> LayerWriter::RecoverLayers() {
   Status failure;
+  bool has_used_copy = false;
   for (const Layer& layer : layers_.frozen) {
     if (layer.update_count == 0) continue;
     Image& image = image_.GetStack().GetImage(layer.number);
-    const Status status =
+    const Result<bool> is_intact =
         co_await image.LoadSummary(layer.summary_slot_index, layer.summary_crc, layer.update_count);
     image_.GetStack().AddFrozenPages(image);
+    if (failure.ok()) failure = is_intact.status();
+    has_used_copy |= is_intact.ok() && !*is_intact;
+  }
+  if (failure.ok() && has_used_copy) std::ignore = co_await ScrubSummaries();
+  co_return failure;
+}
+
+Task<Status> LayerWriter::ScrubSummaries() {
+  std::vector<LayerNumber> numbers;
+  for (const Layer& layer : layers_.frozen) numbers.push_back(layer.number);
+  Status failure;
+  for (const LayerNumber number : numbers) {
+    const Semaphore::Permit lock = co_await AcquireLock();
+    const Status status = co_await ScrubSummary(number);
     if (failure.ok()) failure = status;
   }
   co_return failure;
+}
+
+Task<Status> LayerWriter::ScrubSummary(LayerNumber number) {
+  const std::vector<Layer>& durable = metadata_.GetDurable().layers.frozen;
+  const auto layer = std::ranges::find(layers_.frozen, number, &Layer::number);
+  // The other slot may be needed until the metadata is saved.
+  if (!metadata_.CheckUsable().ok() || damage_.GetState().is_damaged ||
+      layer == layers_.frozen.end() || layer->update_count == 0 ||
+      std::ranges::find(durable, *layer) == durable.end()) {
+    co_return Status();
+  }
+  const Status status = co_await image_.GetStack().GetImage(number).RepairSummary(
+      layer->summary_slot_index, layer->summary_crc);
+  if (status.code() != StatusCode::kCorruptData) co_return HandleWriteResult(status);
+  damage_.MarkImageUnusable(status);
+  co_return status;
 }
 
 bool LayerWriter::MarkDeletedLayers(const SnapshotTable& snapshots) {
@@ -74,7 +105,8 @@ Task<Status> LayerWriter::FreezeHead(SnapshotCut cut) {
   if (head.HasContents()) {
     // An image of an earlier release gets the table ID that a repair of a shared layer needs.
     if (head.GetSummary().table_id == 0) head.CountUpdate();
-    const Result<uint32_t> crc = co_await head.StoreSummary(layer.summary_slot_index);
+    const Result<uint32_t> crc =
+        co_await head.StoreSummary(layer.summary_slot_index, /*writes_copy=*/true);
     CLEAT_CO_RETURN_IF_ERROR(HandleWriteResult(crc.status()));
     layer.summary_crc = *crc;
     layer.update_count = head.GetSummary().update_count;
@@ -117,7 +149,7 @@ Status LayerWriter::HandleWriteResult(const Status& status) {
 
 Task<Status> LayerWriter::StoreSummary(Image& image) {
   const uint32_t slot_index = 1 - layers_.GetLayer(image.GetNumber()).summary_slot_index;
-  const Result<uint32_t> crc = co_await image.StoreSummary(slot_index);
+  const Result<uint32_t> crc = co_await image.StoreSummary(slot_index, /*writes_copy=*/false);
   CLEAT_CO_RETURN_IF_ERROR(HandleWriteResult(crc.status()));
   Layer& layer = layers_.GetLayer(image.GetNumber());
   layer.summary_slot_index = slot_index;
@@ -193,7 +225,9 @@ Task<Status> LayerWriter::RepairLayer(Image& image, const std::vector<ImportedRu
     return ImportBlocks(blocks, update, UpdateMode::kInPlace);
   };
   CLEAT_CO_RETURN_IF_ERROR(co_await UpdateLayer(image, written, /*replaces_blocks=*/true, write));
-  co_return co_await metadata_.SaveNext(/*is_requested=*/false);
+  CLEAT_CO_RETURN_IF_ERROR(co_await metadata_.SaveNext(/*is_requested=*/false));
+  std::ignore = co_await ScrubSummary(image.GetNumber());
+  co_return Status();
 }
 
 }  // namespace cleat

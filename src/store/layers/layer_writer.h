@@ -17,8 +17,10 @@ class LayerWriter {
   LayerWriter(const ReplicaParts& parts, SlotReclaimer& reclaimer);
   LayerWriter(const LayerWriter&) = delete;
 
-  // Loads the summaries. Fails with kCorruptData or kIoError if one is lost.
+  // Loads the summaries. Fails with kCorruptData or kIoError if both copies of one are lost.
   Task<Status> RecoverLayers();
+  // Verifies both copies of each summary, and rewrites those that are lost. Fails if one remains.
+  Task<Status> ScrubSummaries();
   // Marks the layers whose snapshots are all deleted in `snapshots`, which reflects only stable
   // records. Returns whether there was any. The caller saves the metadata.
   bool MarkDeletedLayers(const SnapshotTable& snapshots);
@@ -44,6 +46,8 @@ class LayerWriter {
                            absl::FunctionRef<Task<Status>(ImageUpdate&)> write);
   // Writes the slot that the durable metadata does not name. The caller saves the metadata.
   Task<Status> StoreSummary(Image& image);
+  // As ScrubSummaries for one layer. Call when an update is saved and no other follows.
+  Task<Status> ScrubSummary(LayerNumber number);
   // The layer has no contents. Earlier reads may still use the result.
   std::shared_ptr<Image> RemoveLayer(LayerNumber number);
 

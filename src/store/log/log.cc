@@ -219,6 +219,9 @@ Task<> Log::WriteBatch(BatchItems items, bool is_requested, const Lane* lane) {
   const uint64_t batch_bytes = GetBatchBytes(data_bytes - sizeof(header));
   LogBatch& batch = ring_.BeginBatch(batch_bytes, static_cast<uint32_t>(GetGeneration()));
   CLEAT_CHECK(GetUsedBytes() <= limits_.capacity_bytes);
+  while (batch.position <= cleared_position_ && cleared_position_ < batch.position + batch_bytes) {
+    co_await block_cleared_.Wait();
+  }
   BatchEncoding encoding{
       .encoder = {GetGeneration(), batch.position, std::move(parts), file_.GetSectorCrcs()}};
   for (const BatchItem& item : items) {
@@ -276,6 +279,17 @@ Task<> Log::AdvanceTail(uint64_t tail_position) {
   for (Lane* lane : {&foreground_lane_, &metadata_lane_, &backlog_lane_})
     lane->is_waiting_for_space = false;
   ScheduleSubmission();
+}
+
+Task<Status> Log::ClearUnusedBlock(uint64_t position) {
+  CLEAT_CHECK(position < GetSuperblock().tail_position + limits_.capacity_bytes);
+  if (position < ring_.GetHeadPosition() || !failure_.ok()) co_return failure_;
+  cleared_position_ = position;
+  const Status status = co_await file_.ClearBlock(position);
+  if (!status.ok() && status.code() != StatusCode::kNoSpace) Fail(status);
+  cleared_position_ = UINT64_MAX;
+  block_cleared_.NotifyAll();
+  co_return status;
 }
 
 Duration Log::GetQueueDelay() const {

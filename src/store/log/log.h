@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/callback.h"
+#include "base/synchronization.h"
 #include "base/task_group.h"
 #include "io/runtime.h"
 #include "scheduling/flood_detector.h"
@@ -99,6 +100,15 @@ class Log {
     return WriteBatch(std::move(items), /*is_requested=*/false, /*lane=*/nullptr);
   }
 
+  // ---- Only for the LogScrubber
+
+  LogFile& GetFile() { return file_; }
+  const BatchRing& GetRing() const { return ring_; }
+  LogReclaimer& GetReclaimer() { return reclaimer_; }
+  // See LogFile::ClearBlock. Does nothing if the head has passed `position`, which is less than a
+  // lap after the tail. One at a time, and the Task must be awaited.
+  Task<Status> ClearUnusedBlock(uint64_t position);
+
  private:
   struct Lane {
     uint64_t limit_bytes = 0;
@@ -154,7 +164,9 @@ class Log {
   Duration backlog_turn_delay_{};
   Instant excess_foreground_time_ = Instant::min();  // When such a write last had to queue.
   bool is_submission_scheduled_ = false;
-  bool is_backlog_batch_waiting_ = false;  // For the DiskScheduler to start its first write.
+  bool is_backlog_batch_waiting_ = false;   // For the DiskScheduler to start its first write.
+  uint64_t cleared_position_ = UINT64_MAX;  // Of the ClearUnusedBlock in progress.
+  Condition block_cleared_;
 
   LogReclaimer reclaimer_{runtime_, *this, ring_};
   TaskGroup tasks_;

@@ -102,6 +102,11 @@ Task<Status> LogFile::CheckSize() {
   co_return CheckFileBytes(superblock_, file_bytes);
 }
 
+Task<bool> LogFile::IsSuperblockIntact() {
+  const Result<Buffer> copies = co_await file_->Read({0, kSuperblockBytes});
+  co_return copies.ok() && copies->view() == EncodeSuperblock(superblock_).view();
+}
+
 Task<Status> LogFile::WriteSuperblock(Superblock superblock) {
   superblock.write_count = superblock_.write_count + 1;
   CLEAT_CO_RETURN_IF_ERROR(
@@ -130,6 +135,17 @@ Task<Status> LogFile::Write(uint64_t position, Buffer blocks, Durability durabil
                    blocks.Slice(first.length, blocks.size() - first.length), durability));
   return
       [](TaskWindow owned) -> Task<Status> { co_return co_await owned.Drain(); }(std::move(writes));
+}
+
+Task<Status> LogFile::ClearBlock(uint64_t position) {
+  const Buffer block = AllocateZeros(kBlockBytes);
+  if (position >= GetCapacity()) {
+    ConvertToEmptyBatch({block.data(), kBlockBytes}, superblock_.generation,
+                        position - GetCapacity());
+  }
+  CLEAT_CO_RETURN_IF_ERROR(co_await Write(position, block));
+  sector_crcs_->GetCrcs(position) = ComputeSectorCrcs(block.view());
+  co_return Status();
 }
 
 Task<Result<Buffer>> LogFile::Read(uint64_t position, uint64_t length) {

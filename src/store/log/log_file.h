@@ -29,11 +29,15 @@ class LogFile {
 
   // Fails with kCorruptData if another process has resized the file.
   Task<Status> CheckSize();
+  // Whether both copies are readable and current. A concurrent write may make the result false.
+  Task<bool> IsSuperblockIntact();
   // One at a time. GetSuperblock changes once the write is durable.
   Task<Status> WriteSuperblock(Superblock superblock);
   // Requires IsDurable(durability). `fill` may be null; see File::FillAndWrite.
   Task<Status> Write(uint64_t position, Buffer blocks, Durability durability = Durability::kDurable,
                      BufferProcessor fill = nullptr);
+  // Durably overwrites the block for `position`, which no batch has, as one of the previous lap.
+  Task<Status> ClearBlock(uint64_t position);
   Task<Result<Buffer>> Read(uint64_t position, uint64_t length);
   // Verifies and copies `data_range` of a batch's data. Fails with kCorruptData. Positions repeat
   // after recovery has dropped a batch, so only `generation` tells that batch's blocks apart.

@@ -90,6 +90,11 @@ bool HasValidLogChecksum(std::string_view block) {
   return ParseLogBlockHeader(block).crc == ComputeCrc32c(block.substr(sizeof(LogBlockHeader::crc)));
 }
 
+bool IsUnusedLogBlock(const LogBlockHeader& header, uint64_t position, uint64_t capacity_bytes) {
+  if (header.generation == 0) return position < capacity_bytes && header.position == 0;
+  return header.position < position && (position - header.position) % capacity_bytes == 0;
+}
+
 SectorCrcs ComputeSectorCrcs(std::string_view block) {
   SectorCrcs crcs;
   for (size_t index = 0; index < crcs.size(); ++index) {

@@ -109,6 +109,8 @@ uint64_t GetBatchBytes(uint64_t entry_bytes);
 // Does not validate the block.
 LogBlockHeader ParseLogBlockHeader(std::string_view block);
 bool HasValidLogChecksum(std::string_view block);
+// Returns whether `header` is that of a block that no lap, or only an earlier one, has written.
+bool IsUnusedLogBlock(const LogBlockHeader& header, uint64_t position, uint64_t capacity_bytes);
 // Returns whether a sector still holds what the write of the block's first sector was to replace.
 bool HasUnwrittenSector(std::string_view block);
 // Makes `block` a batch without entries. Only its first sector changes, so its write cannot tear.

@@ -24,11 +24,18 @@ bool LogReclaimer::NeedsSuperblock() {
   const uint64_t unused_bytes = CountUnusedBytes();
   const bool is_short =
       log_.IsWaitingForSpace() || log_.GetUsedBytes() > limits_.record_limit_bytes;
-  return needs_idle_marker_ || unused_bytes >= limits_.capacity_bytes / 16 ||
-         (unused_bytes > 0 && is_short);
+  const bool reaches_requested_tail =
+      log_.GetSuperblock().tail_position < requested_tail_position_ &&
+      ring_.FindOldestPosition() >= requested_tail_position_;
+  return needs_idle_marker_ || is_superblock_requested_ || reaches_requested_tail ||
+         unused_bytes >= limits_.capacity_bytes / 16 || (unused_bytes > 0 && is_short);
 }
 
 bool LogReclaimer::NeedsCopyForward() {
+  return ring_.FindOldestPosition() < requested_tail_position_ || NeedsCopiesForSpace();
+}
+
+bool LogReclaimer::NeedsCopiesForSpace() {
   const uint64_t span_bytes = ring_.GetHeadPosition() - ring_.FindOldestPosition();
   const uint64_t garbage_bytes = span_bytes - std::min(span_bytes, log_.GetSubmittedBytes());
   if (log_.IsWaitingForSpace()) return garbage_bytes >= limits_.capacity_bytes / 32;
@@ -41,6 +48,17 @@ void LogReclaimer::ScheduleReclaim() {
     return;
   is_reclaiming_ = true;
   tasks_.Add(Reclaim());
+}
+
+void LogReclaimer::RequestSuperblock() {
+  is_superblock_requested_ = true;
+  ScheduleReclaim();
+}
+
+void LogReclaimer::RequestTail(uint64_t position) {
+  CLEAT_CHECK(position <= ring_.GetHeadPosition());
+  requested_tail_position_ = position;
+  ScheduleReclaim();
 }
 
 void LogReclaimer::StartIdleTimer() {
@@ -63,7 +81,7 @@ Task<> LogReclaimer::Reclaim() {
         continue;
       }
       has_copied = false;
-      needs_idle_marker_ = false;
+      needs_idle_marker_ = is_superblock_requested_ = false;
       co_await log_.AdvanceTail(ring_.FindOldestPosition());
       co_await runtime_.executor.Yield();
     } else if (!NeedsCopyForward() || !co_await CopyForward()) {
@@ -103,6 +121,10 @@ Task<bool> LogReclaimer::CopyForward() {
       CLEAT_COVER("store_copied_damaged_entry_forward");
       entry->MarkDamaged();
       payload = AllocateZeros(entry->GetPayloadBytes());
+    }
+    if (payload.status().code() == StatusCode::kIoError && !NeedsCopiesForSpace()) {
+      requested_tail_position_ = 0;
+      co_return true;
     }
     if (payload.status().code() == StatusCode::kIoError &&
         !copy_errors_.AddError(runtime_.clock.Now())) {

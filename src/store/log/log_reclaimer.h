@@ -24,12 +24,17 @@ class LogReclaimer {
   // Call after each durable batch.
   void StartIdleTimer();
   void CancelIdleTimer() { idle_timer_.Cancel(); }
+  void RequestSuperblock();
+  // Advances the tail to `position`, which is at most the head, even if no space is needed. A read
+  // error cancels the request.
+  void RequestTail(uint64_t position);
 
  private:
   // Those between the tail and the oldest batch that is needed.
   uint64_t CountUnusedBytes();
   bool NeedsSuperblock();
   bool NeedsCopyForward();
+  bool NeedsCopiesForSpace();
   Task<> Reclaim();
   Task<bool> CopyForward();
 
@@ -38,8 +43,10 @@ class LogReclaimer {
   BatchRing& ring_;
   const LogLimits& limits_;
   ReadErrorStreak copy_errors_;
+  uint64_t requested_tail_position_ = 0;
   bool is_reclaiming_ = false;
   bool needs_idle_marker_ = false;
+  bool is_superblock_requested_ = false;
   Timer idle_timer_;
   TaskGroup tasks_;
 };

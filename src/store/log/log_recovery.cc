@@ -102,14 +102,8 @@ class LogScanner {
   bool IsDamaged(uint64_t position, std::string_view block) const {
     if (superblock_.has_sector_crcs == 0 || CLEAT_MUTATION("damaged_tail_is_torn")) return false;
     LogBlockHeader header = ParseLogBlockHeader(block);
-    if (header.position != position) {
-      const uint64_t capacity_bytes = limits_.capacity_bytes;
-      const bool is_unwritten =
-          position < capacity_bytes && (header.position == 0 && header.generation == 0);
-      const bool is_of_earlier_lap = header.generation != 0 && header.position < position &&
-                                     (position - header.position) % capacity_bytes == 0;
-      return !is_unwritten && !is_of_earlier_lap;
-    }
+    if (header.position != position)
+      return !IsUnusedLogBlock(header, position, limits_.capacity_bytes);
     if (header.generation > superblock_.generation) return true;
     if (header.generation == superblock_.generation) {
       return header.generation != 0 && !HasUnwrittenSector(block);

@@ -125,6 +125,10 @@ Task<Result<Buffer>> OverflowFile::Read(ByteRange range) {
   co_return bytes.Slice(range.offset - blocks.offset, range.length);
 }
 
+Task<Status> OverflowFile::Verify() {
+  co_return (co_await Read({0, block_crcs_.size() * kBlockBytes})).status();
+}
+
 void OverflowFile::Release() {
   // After a failure or a crash, the next recovery removes it.
   if (++released_count_ == entries_.size()) std::ignore = disk_.Remove(name_);

@@ -36,6 +36,8 @@ class OverflowFile {
   // `range` is relative to the file. Fails with kCorruptData, with kIoError, or with kConflict
   // after the last Release. The caller keeps the object alive.
   Task<Result<Buffer>> Read(ByteRange range);
+  // Reads the whole file. Fails as Read.
+  Task<Status> Verify();
   // Call once for each entry.
   void Release();
 

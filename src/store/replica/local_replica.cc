@@ -93,6 +93,16 @@ Task<> LocalReplica::CheckImageFile() {
   }
 }
 
+Task<Status> LocalReplica::RunFileScrub() {
+  if (std::exchange(is_scrubbing_files_, true)) {
+    co_return Status(StatusCode::kUnavailable, "chunk {} is being scrubbed", metadata_.GetChunk());
+  }
+  const Status summary_status = co_await layers_.ScrubSummaries();
+  const Status table_status = co_await checkpoints_.ScrubRequestTable();
+  is_scrubbing_files_ = false;
+  co_return summary_status.ok() ? table_status : summary_status;
+}
+
 void LocalReplica::RefreshState() {
   const ReplicaMetadata& durable = metadata_.GetDurable();
   state_.replica_id = durable.replica_id;

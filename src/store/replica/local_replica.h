@@ -63,6 +63,7 @@ class LocalReplica final : public StoredReplica, public ReplicaOwner {
   Task<Status> Delete() { return Detach(LogDeletion()); }
   // Sets DamageState::is_damaged if Image::CheckFile fails.
   Task<> CheckImageFile();
+  Task<Status> ScrubFiles() override { return Detach(RunFileScrub()); }
   void SpillIfStalled() { spiller_.SpillIfStalled(); }
 
  private:
@@ -73,6 +74,7 @@ class LocalReplica final : public StoredReplica, public ReplicaOwner {
   ReplicaParts GetParts() { return {context_, *this, metadata_, records_, damage_, image_}; }
   Status CheckRecoveredParts(bool has_image_file);
   Task<Status> LogDeletion();
+  Task<Status> RunFileScrub();
 
   // Each uses only those above it.
   ReplicaContext& context_;
@@ -95,6 +97,7 @@ class LocalReplica final : public StoredReplica, public ReplicaOwner {
   BlockTransfer transfer_{GetParts(), checkpoints_, layers_, restorer_};
   ImageUpgrader upgrader_{GetParts()};
   size_t file_check_count_ = 0;
+  bool is_scrubbing_files_ = false;
 };
 
 }  // namespace cleat

@@ -22,6 +22,9 @@ class ReplicaOwner : public std::enable_shared_from_this<ReplicaOwner> {
   virtual void RefreshPrefix() = 0;
   // New metadata is durable. `has_new_log`: other records may be live now.
   virtual void HandleSavedMetadata(bool has_new_log) = 0;
+  // Verifies and repairs what only a start reads of the replica's files. Fails if damage remains.
+  // It continues if the Task is dropped.
+  virtual Task<Status> ScrubFiles() = 0;
 
   // Completes once metadata has become durable, the image was unlocked or the log has failed.
   Task<> WaitForChange() { return changed_.Wait(); }

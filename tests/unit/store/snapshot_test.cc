@@ -257,12 +257,48 @@ TEST_F(LayerTest, ReplicaIsLostWithLayerOrItsSummary) {
   RunCheckpoint();
   const std::string file_name = store_.GetImageFileName();
   for (const bool is_missing : {false, true}) {
-    store_.GetDrive().CorruptByte(file_name, GetSummaryOffset(0) + 8);
+    for (const uint32_t slot_index : {0, 1}) {
+      store_.GetDrive().CorruptByte(file_name, GetSummaryOffset(slot_index) + 8);
+    }
     if (is_missing) store_.GetDrive().DeleteFiles(file_name);
     Restart();
     EXPECT_TRUE(replica_->GetState().is_damaged);
     EXPECT_FALSE(Await(replica_->GetReader().Read({0, 1})).ok());
   }
+}
+
+// K700. The start after each damage repairs it.
+TEST_F(LayerTest, OneDamagedCopyOfSummaryCostsNoReplica) {
+  Write(0, old_bytes_);
+  const SnapshotId deleted_id = TakeSnapshot();
+  Write(kGiB, new_bytes_);
+  const SnapshotId id = TakeSnapshot();
+  RunCheckpoint();
+  for (const bool is_merged : {false, true}) {
+    if (is_merged) DeleteSnapshot(deleted_id);
+    RunUntilIdle();
+    for (const uint32_t slot_index : {0, 1}) {
+      if (slot_index == 1) EXPECT_OK(Await(store_->Scrub(0)));
+      store_.GetDrive().CorruptByte(store_.GetImageFileName(), GetSummaryOffset(slot_index) + 8);
+      Restart();
+      ASSERT_FALSE(replica_->GetState().is_damaged);
+      EXPECT_TRUE(ReadSnapshot(id, {0, kMiB}) == old_bytes_);
+    }
+    EXPECT_OK(Await(store_->Scrub(0)));
+  }
+}
+
+TEST_F(LayerTest, DigestRewritesBothCopiesOfSummary) {
+  Write(0, old_bytes_);
+  TakeSnapshot();
+  RunCheckpoint();
+  for (const uint32_t slot_index : {0, 1}) {
+    store_.GetDrive().CorruptByte(store_.GetImageFileName(), GetSummaryOffset(slot_index) + 8);
+  }
+  EXPECT_OK(Await(replica_->GetReader().ComputeDigest(kWholeChunk, last_seq_, 8 * kMiB)));
+  RunUntilIdle();
+  Restart();
+  EXPECT_TRUE(Read({0, kMiB}) == old_bytes_);
 }
 
 // K601

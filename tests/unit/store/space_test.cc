@@ -191,6 +191,19 @@ TEST_F(RequestTableFileTest, MissingFileRetiresItsReplica) {
   EXPECT_FALSE(replica_->GetState().is_damaged);
 }
 
+TEST_F(RequestTableFileTest, ScrubReplacesDamagedFile) {
+  SimulatedDrive& drive = store_.GetDrive();
+  const size_t file_count = drive.ListFileNames().size();
+  for (const std::string& name : drive.ListFileNames()) {
+    if (name.ends_with(".overflow")) drive.CorruptByte(name, 100);
+  }
+  EXPECT_OK(Await(store_->Scrub(0)));
+  Restart();
+  EXPECT_FALSE(store_->FindReplica(kLastChunk)->GetState().is_damaged);
+  EXPECT_EQ(CheckpointLastChunk(), table_);
+  EXPECT_EQ(drive.ListFileNames().size(), file_count);
+}
+
 TEST(MetadataSizeTest, ScatteredWritesDoNotGrowMetadataThatIsShortOfSpace) {
   constexpr uint64_t kPageCount = 1000;
   Simulation simulation;
