@@ -14,10 +14,11 @@ if(CLEAT_TEST_HOOKS)
 endif()
 
 # Passes at the first seed whose violation matches. A change of the code gives each seed another
-# execution, so the first seed is only a shortcut.
+# execution, so the first seed is only a shortcut. Another violation fails the test, unless it is
+# that of a scheduling bound.
 function(add_violation_search name violation)
-  add_test(NAME ${name} COMMAND cleat-simulator --violation "${violation}" --max-failures 1
-                                --jobs 1 ${ARGN})
+  add_test(NAME ${name} COMMAND cleat-simulator --violation "${violation}" --tolerate " S[0-9]: "
+                                --max-failures 1 --jobs 1 ${ARGN})
   set_tests_properties(${name} PROPERTIES PASS_REGULAR_EXPRESSION "${violation}")
 endfunction()
 
@@ -59,8 +60,9 @@ elseif(CLEAT_TEST_HOOKS)
       list(PREPEND fields scenario_test)
     endif()
     if(fields MATCHES "--gtest_filter=")
-      add_test(NAME ${name} COMMAND ${fields} --gtest_also_run_disabled_tests)
-      set_tests_properties(${name} PROPERTIES PASS_REGULAR_EXPRESSION "${violation}")
+      list(POP_FRONT fields program)
+      add_test(NAME ${name} COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/expect_failure.py "${violation}"
+                                    $<TARGET_FILE:${program}> ${fields})
     else()
       add_violation_search(${name} "${violation}" ${fields})
     endif()

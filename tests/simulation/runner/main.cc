@@ -58,7 +58,11 @@ void DeclareOptions(CLI::App& app, Arguments& arguments) {
   app.add_option_function<std::string>(
       "--violation",
       [&arguments](const std::string& pattern) { arguments.pool.violation_pattern = pattern; },
-      "Count only the failures that match this regular expression");
+      "Count the failures that match this regular expression, despite --tolerate");
+  app.add_option_function<std::string>(
+      "--tolerate",
+      [&arguments](const std::string& pattern) { arguments.pool.tolerated_pattern = pattern; },
+      "Do not count the failures that match this regular expression");
   app.add_flag("--coverage", arguments.prints_coverage, "Print the counts of rare paths");
 }
 

@@ -137,8 +137,10 @@ class SeedPool {
   }
 
   void FinishSeed(Worker& worker, const std::string& violation) {
-    if (!violation.empty() && std::regex_search(violation, options_.violation_pattern))
+    if (!violation.empty() && (std::regex_search(violation, options_.violation_pattern) ||
+                               !std::regex_search(violation, options_.tolerated_pattern))) {
       result_.failures[worker.seeds.front()] = violation;
+    }
     ++result_.seed_count;
     worker.seeds.pop_front();
     worker.diagnostics.clear();

@@ -14,8 +14,10 @@ namespace cleat {
 struct PoolOptions {
   std::function<SeedResult(uint64_t seed)> run_seed;
   size_t job_count = 1;
-  size_t max_failures = 20;          // No further seed starts after this many.
-  std::regex violation_pattern{""};  // Only a violation with a match counts as a failure.
+  size_t max_failures = 20;  // No further seed starts after this many.
+  // A violation is a failure unless it matches only the second. Both match nothing by default.
+  std::regex violation_pattern;
+  std::regex tolerated_pattern;
   // Every seed that is a multiple of this runs twice, and must give the same trace hash.
   uint64_t determinism_interval = 32;
 };
