@@ -54,8 +54,9 @@ def pytest_collection_modifyitems(config, items):
         if config.getoption("control") and item.get_closest_marker("no_control"):
             item.add_marker(pytest.mark.skip(reason="has no control form"))
         if bug_id := open_bugs.get(item.name) or open_bugs.get(item.originalname):
+            is_strict = intermittent_tests.isdisjoint((item.name, item.originalname))
             item.add_marker(pytest.mark.xfail(reason=bug_id, raises=BugReproduced,
-                                              strict=item.name not in intermittent_tests))
+                                              strict=is_strict))
 
 
 @pytest.hookimpl(hookwrapper=True)

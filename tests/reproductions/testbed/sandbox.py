@@ -139,6 +139,9 @@ def main() -> None:
     run_program("ip", "link", "set", "lo", "up")
     run_program("mount", "-t", "tmpfs", "tmpfs", SCRATCH_DIRECTORY)
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    # A shell's background job inherits these as ignored, and so would every program of the test.
+    for signal_number in (signal.SIGHUP, signal.SIGINT, signal.SIGQUIT):
+        signal.signal(signal_number, signal.SIG_DFL)
     if (test_pid := os.fork()) == 0:
         try:
             run_test(result_path, *sys.argv[2:5])
