@@ -45,6 +45,10 @@ def configure_replication(name: str, parameters: str, is_large: bool = False) ->
 REQUESTS = Configuration("requests", "requests.pml")
 TAKEOVER = Configuration("takeover", "takeover.pml")
 ROLLBACK = Configuration("rollback", "rollback.pml")
+ROLLBACK_MARKERS = Configuration("rollback_markers", "rollback.pml", "WITNESS=LEADER")
+ROLLBACK_WRITERS = Configuration(
+    "rollback_writers", "rollback.pml", "WITNESS=TWO_WRITERS EPOCH_COUNT=2"
+)
 SNAPSHOT = Configuration("snapshot", "snapshot.pml")
 FAILOVER = configure_replication("failover", "EPOCH_COUNT=3 SEQ_COUNT=2")
 MEMBERSHIP = configure_replication(
@@ -73,6 +77,8 @@ CONFIGURATIONS = [
     REQUESTS,
     TAKEOVER,
     ROLLBACK,
+    ROLLBACK_MARKERS,
+    ROLLBACK_WRITERS,
     SNAPSHOT,
     configure_replication("large_failover", "EPOCH_COUNT=4 SEQ_COUNT=2", is_large=True),
     configure_replication("large_floors", "EPOCH_COUNT=4 SEQ_COUNT=2 FLOORS=1", is_large=True),
@@ -148,6 +154,11 @@ MUTATIONS = {
     "CONFIRMED_EARLY": ROLLBACK,
     "DAMAGED_LOG_IGNORED": ROLLBACK,
     "DAMAGED_EPOCH_IGNORED": ROLLBACK,
+    "MARKER_OF_ENDED_EPOCH": ROLLBACK_MARKERS,
+    "MARKER_NOT_STORED": ROLLBACK_MARKERS,
+    "REPEATED_OPEN_TAKES_EPOCH": ROLLBACK_WRITERS,
+    "ABORTED_OPEN_COMPLETES": ROLLBACK_WRITERS,
+    "CLOSE_REMOVES_SUCCESSOR": ROLLBACK_WRITERS,
     "HOLE_WITHOUT_VALID_AT": HOLES,
     "ACKNOWLEDGE_BEFORE_SNAPSHOT": OVERFLOW,
 }

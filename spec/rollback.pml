@@ -4,11 +4,20 @@
  * The log has one seq. Its record is named by the epoch that wrote it, and zero is no record. The
  * writer repeats its one write until it accepts an acknowledgment, which may be delayed for any time.
  * Any number of replicas may crash, and replica 0 may then return to any earlier state.
+ * WITNESS selects who gets the acknowledgment: one writer, one of two, or the leader.
  */
 
 #include "common.pml"
 
+#ifndef EPOCH_COUNT
 #define EPOCH_COUNT 3
+#endif
+#define ONE_WRITER 0
+#define TWO_WRITERS 1
+#define LEADER 2
+#ifndef WITNESS
+#define WITNESS ONE_WRITER
+#endif
 #define ALL_REPLICAS 7
 #define IS_QUORUM(set) (((set) & ((set) - 1)) != 0)
 
@@ -28,8 +37,7 @@ byte started[EPOCH_COUNT + 1];     /* Set of the replicas that have acknowledged
 bit has_written[EPOCH_COUNT + 1];
 byte holders[EPOCH_COUNT + 1];     /* Set of the replicas that have acknowledged that write. */
 byte acknowledged_epoch;           /* Of the acknowledgment that the writer has accepted, if any. */
-byte min_accepted_epoch;           /* The writer accepts no acknowledgment of an earlier epoch. */
-hidden byte acknowledged_record_is_kept, merged_epoch;
+hidden byte acknowledged_record_is_kept, merged_epoch, witnessed_epoch;
 
 #define SELF replicas[self]
 #define EPOCH SELF.sealed_epoch
@@ -65,29 +73,19 @@ inline merge_logs(replies) {
   }
 }
 
-/* The writer stands in for the third replica. If the merge lacks its record, the epoch fails. */
-inline merge_with_writer(replies) {
-  d_step {
-    !is_merged[current_epoch] ->
-    add_replies(replies);
-    min_accepted_epoch = current_epoch;
-    if
-    :: (merged_epoch < acknowledged_epoch && !MUTATED(WITNESS_IGNORES_EPOCH)) ||
-       (merged_epoch == acknowledged_epoch && merged_record[current_epoch] == 0) ->
-       is_merged[current_epoch] = false;
-       merged_record[current_epoch] = 0
-    :: else
-    fi
-  }
+/* The witness stands in for the third replica. If the merge lacks its record, the epoch fails. */
+inline add_witnessed_replies(replies) {
+  add_replies(replies);
+  if
+  :: (merged_epoch < witnessed_epoch && !MUTATED(WITNESS_IGNORES_EPOCH)) ||
+     (merged_epoch == witnessed_epoch && merged_record[current_epoch] == 0) ->
+     is_merged[current_epoch] = false;
+     merged_record[current_epoch] = 0
+  :: else
+  fi
 }
 
-inline accept_acknowledgment(e) {
-  d_step {
-    self == 0 && acknowledged_epoch == 0 && IS_COMMITTED(e) &&
-    (e >= min_accepted_epoch || MUTATED(LATE_ACKNOWLEDGMENT)) ->
-    acknowledged_epoch = e
-  }
-}
+#include "witnesses.pml"
 
 /* V2. All three reply, and of the damaged replica `self` only a record of the merged epoch counts. */
 inline merge_beside_damage() {
@@ -119,10 +117,13 @@ inline take_step() {
   if
   :: d_step { self == 0 && current_epoch < EPOCH_COUNT -> current_epoch++ }
   :: merge_logs(3) :: merge_logs(5) :: merge_logs(6) :: merge_logs(ALL_REPLICAS)
-  :: merge_with_writer(3) :: merge_with_writer(5) :: merge_with_writer(6)
+  :: merge_with_witness(3) :: merge_with_witness(5) :: merge_with_witness(6)
+  :: take_witness_step()
   :: merge_beside_damage()
-  :: start_epoch(2) :: start_epoch(3)
-  :: accept_acknowledgment(1) :: accept_acknowledgment(2) :: accept_acknowledgment(3)
+  :: start_epoch(2) :: accept_acknowledgment(1) :: accept_acknowledgment(2)
+#if EPOCH_COUNT > 2
+  :: start_epoch(3) :: accept_acknowledgment(3)
+#endif
   :: d_step {
        IS_FOLLOWING && IS_QUORUM(started[EPOCH]) && merged_record[EPOCH] == 0 ->
        has_written[EPOCH] = true;

@@ -74,6 +74,11 @@ struct ReplicaDeletion {
   ReplicaId replica_id;
 };
 
+struct StableSnapshots {
+  const SnapshotTable* table = nullptr;
+  Seq stable_seq = 0;  // The records through it include `table`.
+};
+
 // A merge that waits for the member `absent_id` or for a WitnessReport (M5).
 struct WitnessRequest {
   ReplicaId absent_id;
@@ -213,9 +218,9 @@ class ShardControl {
   virtual void SetDiskStalled(bool is_stalled) = 0;
   virtual ShardReport BuildReport() = 0;
   virtual ShardMetrics CollectMetrics() const = 0;
-  // See Sequencer::MarkSnapshots. Returns null unless this shard serves `epoch` of the chunk.
-  virtual const SnapshotTable* MarkSnapshots(ChunkId chunk, Epoch epoch,
-                                             const SnapshotTable& target) = 0;
+  // See Sequencer::MarkSnapshots. The table is null unless this shard serves `epoch` of the chunk.
+  virtual StableSnapshots MarkSnapshots(ChunkId chunk, Epoch epoch,
+                                        const SnapshotTable& target) = 0;
 };
 
 }  // namespace cleat

@@ -75,19 +75,22 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolumeOnce(std::string name, A
   if (mode == AccessMode::kReader) co_return std::move(volume);
   CLEAT_CO_RETURN_IF_ERROR(co_await volume->FenceEarlierWriters(
       handle_id, std::max(deadline - clock.Now(), Duration())));
+  // The size check is the last step: until then, an interrupted open makes no merge wait (M5).
+  const Duration remaining = std::max(deadline - clock.Now(), Duration());
+  const bool has_predecessor = routes.writer_epoch() > 1;
+  if (has_predecessor) co_await Sleep(connections_->GetClock(), kCacheLeaseDuration);
   if (routes.needs_size_check()) {
+    request.set_checked_writer_epoch(routes.writer_epoch());
     request.set_as_writer(false);
     request.set_is_size_check(true);
-    CLEAT_CO_ASSIGN_OR_RETURN(const proto::VolumeRoutes current,
-                              co_await connections_->GetRouteSource().OpenVolume(
-                                  request, std::max(deadline - clock.Now(), Duration())));
+    CLEAT_CO_ASSIGN_OR_RETURN(
+        const proto::VolumeRoutes current,
+        co_await connections_->GetRouteSource().OpenVolume(request, remaining));
     if (current.volume_id() != routes.volume_id() || current.size_bytes() != routes.size_bytes()) {
       co_return Status(StatusCode::kAlreadyExists, "the volume has changed during the open");
     }
   }
   volume->MarkOpenSucceeded();
-  const bool has_predecessor = routes.writer_epoch() > 1;
-  if (has_predecessor) co_await Sleep(connections_->GetClock(), kCacheLeaseDuration);
   co_return std::move(volume);
 }
 

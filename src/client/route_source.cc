@@ -110,7 +110,7 @@ Task<Result<Packet<proto::VolumeRoutes>>> RouteSource::CallController(LeaderCall
 }
 
 Task<> RouteSource::CallRepeatedly(LeaderCall& call, size_t controller_index) {
-  // Each execution of an open increments the writer epoch, so it starts with the longest timeout.
+  // An open waits for a transaction, so it starts with the longest timeout.
   Duration attempt_timeout =
       call.kind == CallKind::kOpen ? kMaxRouteCallTimeout : kFirstRoutesTimeout;
   const Instant start_time = clock_.Now();

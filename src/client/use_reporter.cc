@@ -17,13 +17,14 @@ constexpr Duration kElectionTimeout = 6s;
 }  // namespace
 
 Task<> UseReporter::ReportUntilClosed(Source& source) {
+  const Duration interval = source.IsWriter() ? kWriterReportInterval : kUseReportInterval;
   WitnessRequests& witness_requests = source.GetWitnessRequests();
   size_t controller_index = route_source_.GetLeaderIndex();
   const absl::Cleanup report_close = [&] {
     ReportClose(controller_index, source.BuildCloseReport());
   };
   Task<> new_request = witness_requests.WaitForNewRequest();
-  for (Duration delay = kUseReportInterval;;) {
+  for (Duration delay = interval;;) {
     co_await WaitWithTimeout(runtime_.clock, new_request, delay);
     const auto response = co_await SendReport(controller_index, source.BuildReport());
     if (response.ok()) {
@@ -36,7 +37,7 @@ Task<> UseReporter::ReportUntilClosed(Source& source) {
     if (should_retry)
       controller_index = (controller_index + 1) % route_source_.GetControllerCount();
     // Every idle client retries during an election, so each calls one controller at a time, slowly.
-    delay = should_retry || witness_requests.HasRequests() ? kMaxRetryDelay : kUseReportInterval;
+    delay = should_retry || witness_requests.HasRequests() ? kMaxRetryDelay : interval;
   }
 }
 
@@ -57,25 +58,44 @@ Task<Result<proto::ReportUseResponse>> UseReporter::SendReport(size_t controller
   co_return response->body;
 }
 
-// The leader may have changed since the last report. A writer's close also waits out an election.
-Task<Status> UseReporter::SendClose(size_t controller_index, proto::ReportUseRequest request) {
-  const size_t controller_count = route_source_.GetControllerCount();
-  const Instant deadline = runtime_.clock.Now() + kElectionTimeout;
+struct UseReporter::CloseCall {
+  proto::ReportUseRequest request;
+  std::vector<std::optional<Status>> results;  // The latest of each controller.
+  Condition changed{};
+};
+
+Task<> UseReporter::SendCloseRepeatedly(CloseCall& call, size_t controller_index, Duration delay) {
+  if (delay > Duration()) co_await Sleep(runtime_.clock, delay);
   for (;; co_await Sleep(runtime_.clock, kMaxRetryDelay)) {
-    Status status;
-    bool has_found_standby = false;
-    for (size_t distance = 0; distance < controller_count; ++distance) {
-      status =
-          (co_await SendReport((controller_index + distance) % controller_count, request)).status();
-      if (!ControllerClient::IsRetryable(status)) co_return status;
-      has_found_standby |= status.code() == StatusCode::kNotLeader;
-    }
-    if (!request.has_fenced() || !has_found_standby || runtime_.clock.Now() >= deadline) {
-      if (request.writer_epoch() != 0) RepeatClose(std::move(request));
-      co_return status;
-    }
-    election_deadline_ = std::max(election_deadline_, deadline);
+    call.results[controller_index] = (co_await SendReport(controller_index, call.request)).status();
+    call.changed.NotifyAll();
   }
+}
+
+// The leader may have changed or stopped answering since the last report, so all controllers are
+// called in parallel. A writer's close also waits out an election.
+Task<Status> UseReporter::SendClose(size_t controller_index, proto::ReportUseRequest request) {
+  const Instant deadline = runtime_.clock.Now() + kElectionTimeout;
+  if (request.has_fenced()) election_deadline_ = deadline;
+  CloseCall call{std::move(request),
+                 std::vector<std::optional<Status>>(route_source_.GetControllerCount())};
+  TaskGroup senders;
+  for (size_t index = 0; index < call.results.size(); ++index) {
+    senders.Add(SendCloseRepeatedly(call, index,
+                                    index == controller_index ? Duration() : kPromptReplyTime));
+  }
+  for (;; co_await call.changed.Wait()) {
+    bool may_succeed = false;
+    for (const std::optional<Status>& result : call.results) {
+      if (result && !ControllerClient::IsRetryable(*result)) co_return *result;
+      may_succeed |=
+          !result || (call.request.has_fenced() && (result->code() == StatusCode::kNotLeader ||
+                                                    result->code() == StatusCode::kTimeout));
+    }
+    if (!may_succeed || runtime_.clock.Now() >= deadline) break;
+  }
+  if (call.request.writer_epoch() != 0) RepeatClose(call.request);
+  co_return Status(StatusCode::kUnavailable, "no controller has accepted the close");
 }
 
 void UseReporter::RepeatClose(proto::ReportUseRequest request) {

@@ -15,6 +15,7 @@ class UseReporter {
   class Source {
    public:
     virtual ~Source() = default;
+    virtual bool IsWriter() const = 0;
     virtual WitnessRequests& GetWitnessRequests() = 0;
     // Takes and answers the witness requests.
     virtual proto::ReportUseRequest BuildReport() = 0;
@@ -33,6 +34,9 @@ class UseReporter {
   void RepeatClose(proto::ReportUseRequest request);
 
  private:
+  struct CloseCall;
+
+  Task<> SendCloseRepeatedly(CloseCall& call, size_t controller_index, Duration delay);
   Task<Result<proto::ReportUseResponse>> SendReport(size_t controller_index,
                                                     proto::ReportUseRequest request);
   Task<Status> SendClose(size_t controller_index, proto::ReportUseRequest request);

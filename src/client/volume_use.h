@@ -15,6 +15,7 @@ class VolumeUse final : public UseReporter::Source {
 
   void MarkOpenSucceeded() { identity_.set_has_fenced(true); }
 
+  bool IsWriter() const override { return identity_.writer_epoch() != 0; }
   WitnessRequests& GetWitnessRequests() override { return router_.GetWitnessRequests(); }
   proto::ReportUseRequest BuildReport() override;
   proto::ReportUseRequest BuildCloseReport() override;

@@ -13,6 +13,9 @@ inline constexpr Method<proto::GetRoutesRequest, proto::VolumeRoutes> kGetRoutes
 
 // An open handle reports at this interval. The leader keeps the reports in memory only.
 inline constexpr Duration kUseReportInterval = 10s;
+// An idle writer learns from the response that a merge needs it (M5), so this must leave time
+// within the stall bound of any lease.
+inline constexpr Duration kWriterReportInterval = 3s;
 inline constexpr Method<proto::ReportUseRequest, proto::ReportUseResponse> kReportUse{75, kReaders};
 
 }  // namespace cleat

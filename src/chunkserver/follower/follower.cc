@@ -40,6 +40,7 @@ StatusMessage BuildStatus(const Replica& replica, Epoch epoch) {
           .boot_count = context.options.boot_count,
           .max_payload_bytes = context.max_payload_bytes,
           .is_partial = replica.GetState().IsPartial(),
+          .is_unconfirmed = MayBeRolledBack(replica.GetLogTrust()),
           .can_vote = replica.CanVote(),
           .is_low_on_space = context.store.IsLowOnSpace(),
           .has_damaged_blocks = replica.HasDamagedImage()};
@@ -340,8 +341,8 @@ void Follower::SetPrimary(const std::shared_ptr<Channel>& channel, ReplicaId pri
 
 void Follower::SendStatus(Channel& channel, Seq durable_seq) {
   CLEAT_CHECK(replica_.GetSealedEpoch() == epoch_);  // R1: a seal ends all acknowledgments.
+  if (replica_.GetState().contiguous_seq >= rejoin_seq_) replica_.SetConfirmed(true);
   StatusMessage status = BuildStatus(replica_, epoch_);
-  if (status.contiguous_seq >= rejoin_seq_) replica_.SetConfirmed(true);
   status.durable_seq = durable_seq;
   status.sync_step_count = sync_.GetStepCount();
   status.is_copying = sync_.IsCopying();

@@ -54,6 +54,7 @@ struct NodeContext {
   uint64_t term = 0;                        // The highest seen.
   uint64_t applied_version = 0;             // The assignment version that the shard has applied.
   Instant last_paused_at = Instant::min();  // When the process last woke from a long pause.
+  bool has_copy_mark = false;               // The identity file has `is_unconfirmed_copy`.
   bool is_stopping_shards = false;          // Its reports may be empty from then on.
 };
 

@@ -213,6 +213,10 @@ void ReportBuilder::AddStats(proto::NodeStats& stats) const {
   stats.MergeFrom(periodic_stats_);
   stats.set_process_token(context_.process_token);
   stats.set_max_write_bytes(max_write_bytes_);
+  // Beside an unassigned replica, the mark may stay until an operator acts.
+  stats.set_is_unconfirmed_copy(
+      context_.has_copy_mark &&
+      std::ranges::all_of(irregular_, [](const auto& entry) { return entry.second.is_lost; }));
   stats.set_saved_records_version(archive_.GetSavedVersion());
   stats.set_disk_replacement_version(context_.identity.replacement_version());
   const bool was_paused = context_.Now() < context_.last_paused_at + kPausedLatencyLifetime;

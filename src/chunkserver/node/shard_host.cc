@@ -137,11 +137,12 @@ struct ShardHost::Remote {
     // Sorted, because the order of a protocol buffer's map differs between runs.
     for (const auto& [index, epoch] :
          std::map<uint64_t, Epoch>(request.chunk_epochs().begin(), request.chunk_epochs().end())) {
-      if (const auto* table =
-              shard->MarkSnapshots({{request.volume_id()}, index}, epoch, *target)) {
-        response.add_chunk_indexes(index);
-        merged.Merge(*table);
-      }
+      const StableSnapshots marks =
+          shard->MarkSnapshots({{request.volume_id()}, index}, epoch, *target);
+      if (marks.table == nullptr) continue;
+      response.add_chunk_indexes(index);
+      response.add_stable_seqs(marks.stable_seq);
+      merged.Merge(*marks.table);
     }
     response.set_table(merged.Encode());
     return response;

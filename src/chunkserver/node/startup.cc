@@ -66,6 +66,9 @@ class Startup {
       CLEAT_CO_RETURN_IF_ERROR(co_await StoreIdentity());
       if (!identity_.is_formatted()) CLEAT_CO_RETURN_IF_ERROR(co_await FormatStore());
       CLEAT_CO_RETURN_IF_ERROR(co_await OpenStore());
+    } else if (!context_.disk.GetAttributes(GetLogFileName(1)).ok()) {
+      // M3. Only the log's position can show that this is the node's disk, and no earlier copy.
+      std::ignore = co_await context_.shard.OpenStore(/*log_count=*/1);
     }
     co_await version_load;
     CLEAT_CO_RETURN_IF_ERROR(co_await Register());
@@ -318,6 +321,7 @@ Task<Status> StartNode(NodeContext& context, Callback<void(const Status&)> on_di
 
 Task<> ConfirmCopy(NodeContext& context) {
   if (!context.identity.is_unconfirmed_copy()) co_return;
+  context.has_copy_mark = true;
   while (context.shard.HasUnconfirmedReplicas()) {
     co_await Sleep(context.runtime.clock, kPingInterval);
   }
@@ -328,6 +332,7 @@ Task<> ConfirmCopy(NodeContext& context) {
     spdlog::warn("{}", status);
     co_await Sleep(context.runtime.clock, kDiskFailureTimeout);
   }
+  context.has_copy_mark = false;
   spdlog::info("every replica of the copied data directory has caught up");
 }
 

@@ -57,6 +57,7 @@ bool FollowerLink::HandleStatus(const Packet<StatusMessage>& message, Instant no
     // Messages of one process may be reordered.
     status_.started_epoch = std::max(status.started_epoch, previous.started_epoch);
     status_.can_vote = std::max(status.can_vote, previous.can_vote);
+    status_.is_unconfirmed = status.is_unconfirmed & previous.is_unconfirmed;
     status_.stable_seq = std::max(status.stable_seq, previous.stable_seq);
     status_.contiguous_seq =
         std::max(status.started_epoch == address_.epoch ? status.contiguous_seq : 0,
@@ -212,8 +213,9 @@ void FollowerLink::UpdateInSync(Instant now) {
   const bool was_in_sync = IsInSync();
   // A follower does not lag behind records that no member has made durable.
   const Seq durable_seq = std::max(primary_.GetState().contiguous_seq, primary_.GetStableSeq());
-  progress_.UpdateState(IsConfirmed() && !IsPartial(), status_.contiguous_seq,
-                        std::min(last_seq_at_poll_, durable_seq), now);
+  // M5. A merge with an unconfirmed follower needs a witness, so it tolerates no failure yet.
+  progress_.UpdateState(IsConfirmed() && !IsPartial() && status_.is_unconfirmed == 0,
+                        status_.contiguous_seq, std::min(last_seq_at_poll_, durable_seq), now);
   if (IsInSync() == was_in_sync) return;
   if (IsInSync()) copy_round_count_ = 0;
   context_.events.on_report_changed();

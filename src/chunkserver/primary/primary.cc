@@ -114,11 +114,11 @@ void Primary::HoldRequest(uint64_t payload_bytes, Request request) {
   }
 }
 
-const SnapshotTable* Primary::MarkSnapshots(const SnapshotTable& target) {
-  if (!serving_) return nullptr;
+StableSnapshots Primary::MarkSnapshots(const SnapshotTable& target) {
+  if (!serving_) return {};
   request_time_ = context_.Now();
   SchedulePoll(kRequestTickInterval);
-  return serving_->MarkSnapshots(target);
+  return {serving_->MarkSnapshots(target), serving_->GetStableSeq()};
 }
 
 void Primary::HandleStatus(const Packet<StatusMessage>& message) {
@@ -147,6 +147,8 @@ void Primary::HandleConfirmed(const Packet<ConfirmMessage>& message) {
 void Primary::HandleWitnessReport(WitnessReport report) {
   if (!witness_.request) return;
   witness_.report = std::move(report);
+  witness_.changed.NotifyAll();
+  SchedulePoll(kRequestTickInterval);
   // No follower is at fault for the wait so far.
   quorum_wait_time_ = context_.Now();
 }
@@ -251,6 +253,7 @@ void Primary::AddMetrics(ShardMetrics& metrics) const {
 Task<> Primary::Recover(Grant grant) {
   Result<MergedLog> log = co_await RecoverLog(replica_, epoch_, std::move(grant), sync_, witness_);
   sync_.SetSources({});
+  SchedulePoll(kRequestTickInterval);
   if (!log.ok()) {
     recovery_failure_ = log.status();
     co_return;
@@ -338,8 +341,11 @@ void Primary::Poll() {
   AdvancePhase();
   if (phase_ == PrimaryPhase::kReleased) return;
   const bool is_settled = log_ && PollFollowers(now);
-  if (!serving_ || serving_->IsBusy() || now - progress_time_ < kIdlePeriod ||
-      (now - request_time_ < kIdlePeriod && !group_.IsReplicatedThrough(serving_->GetLastSeq()))) {
+  if (witness_.request) {
+    SchedulePoll(kIdlePollInterval);
+  } else if (!serving_ || serving_->IsBusy() || now - progress_time_ < kIdlePeriod ||
+             (now - request_time_ < kIdlePeriod &&
+              !group_.IsReplicatedThrough(serving_->GetLastSeq()))) {
     SchedulePoll(kRequestTickInterval);
   } else if (!is_settled) {
     SchedulePoll(kIdlePollInterval);
@@ -365,6 +371,13 @@ Status Primary::PollRecovery(Instant now) {
       is_copying || awaits_last_voter ? kCheckpointStallTimeout : kStallTimeout;
   if (now - progress_time_ < timeout) return {};
   if (context_.is_disk_stalled) return {StatusCode::kUnavailable, "the local disk has stalled"};
+  // M5. Another epoch would wait for the same member. The controller asks for a handover if the
+  // other member reaches it.
+  if (AwaitsSilentWitness(now)) {
+    held_requests_.clear();  // They occupy a budget of the whole shard.
+    progress_time_ = now;
+    return {};
+  }
   if (log_ || sync_.IsStarting()) {
     if (now - progress_time_ < replica_.ScaleSyncTimeout(timeout)) return {};
     replica_.DoubleSyncTimeouts();
@@ -373,6 +386,11 @@ Status Primary::PollRecovery(Instant now) {
     replica_.DoubleSealTimeout();
   }
   return {StatusCode::kUnavailable, "recovery makes no progress"};
+}
+
+bool Primary::AwaitsSilentWitness(Instant now) const {
+  const auto index = witness_.request ? group_.FindLink(witness_.request->absent_id) : std::nullopt;
+  return index && group_.GetLinks()[*index]->GetMember().support_expiry->load() <= now;
 }
 
 Status Primary::CheckSendRate(Instant now) {

@@ -35,7 +35,7 @@ class Primary {
   void HoldRequest(uint64_t payload_bytes, Request request);
 
   // See Sequencer::MarkSnapshots.
-  const SnapshotTable* MarkSnapshots(const SnapshotTable& target);
+  StableSnapshots MarkSnapshots(const SnapshotTable& target);
 
   // See RecordLog::SetDurabilityHandler.
   void HandleDurableRecord(const RecordHeader& header) {
@@ -82,6 +82,7 @@ class Primary {
   void Poll();
   Status PollRecovery(Instant now);
   // Fails if the serving primary cannot replicate in time because it sends very slowly.
+  bool AwaitsSilentWitness(Instant now) const;
   Status CheckSendRate(Instant now);
   // Returns whether every follower is settled.
   bool PollFollowers(Instant now);

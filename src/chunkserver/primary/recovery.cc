@@ -26,13 +26,14 @@ struct SealReply {
 };
 
 struct SealRound {
-  std::vector<SealReply> replies;
-  Status failure;
-  Condition changed;
+  Condition& changed;
+  std::vector<SealReply> replies{};
+  Status failure{};
 };
 
 Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, SealRound& round) {
   const std::shared_ptr<MonitoredLanes> lanes = context.lanes.GetLanes(member.endpoint);
+  Instant start_time = context.Now();
   for (Duration timeout = kPromptReplyTime;;) {
     const auto response =
         co_await context.rpc.Call(lanes->GetChannel(Lane::kForeground), kSeal, {address}, timeout);
@@ -56,8 +57,18 @@ Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, 
       round.failure = response.status();
       break;
     }
-    if (response.status().code() == StatusCode::kTimeout) timeout *= 2;
-    co_await Sleep(context.runtime.clock, kRecoveryRetryDelay);
+    Duration delay = (context.Now() - start_time) / 8;
+    if (response.status().code() == StatusCode::kTimeout) {
+      timeout = std::min(2 * timeout, 2 * kQueuedCallTimeout);
+      delay = {};
+    }
+    co_await Sleep(context.runtime.clock, std::clamp(delay, kRecoveryRetryDelay, kMaxRetryDelay));
+    // A merge may wait for days (M5), beside those of all other chunks of that member.
+    if (member.support_expiry->load() <= context.Now()) {
+      const Instant wait_time = context.Now();
+      co_await lanes->WaitUntilReachable(context.rpc, context.runtime.clock);
+      if (context.Now() - wait_time >= kRecoveryRetryDelay) start_time = context.Now();
+    }
   }
   round.changed.NotifyAll();
 }
@@ -127,7 +138,7 @@ Task<> WaitForWitness(const Replica& replica, const Grant& grant, SealRound& rou
       witness.report.reset();
     }
     set_request(WitnessRequest{absent.replica_id, lacks_records});
-    co_await Sleep(context.runtime.clock, kRecoveryRetryDelay);
+    co_await round.changed.Wait();
   }
   witness.report.reset();
   set_request(std::nullopt);
@@ -211,7 +222,7 @@ Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, c
   CLEAT_CO_RETURN_IF_ERROR(co_await replica.Seal(epoch));
   sync.RecordStep();
   const LogRuns dispensable_records = co_await replica.ListDispensableRecords();
-  SealRound round;
+  SealRound round{witness.changed};
   TaskGroup calls;
   for (const Member& member : grant.members) {
     if (member.replica_id == replica.GetId()) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/synchronization.h"
 #include "chunkserver/catch_up/log_sync.h"
 
 namespace cleat {
@@ -8,6 +9,7 @@ namespace cleat {
 struct WitnessExchange {
   std::optional<WitnessRequest> request;  // Set while the merge waits.
   std::optional<WitnessReport> report;    // Kept after the wait if the merge has relied on it.
+  Condition changed;                      // A report or a seal reply has arrived.
 };
 
 // The new primary's own part of a primary change: seals the members of `grant` (R1), merges their

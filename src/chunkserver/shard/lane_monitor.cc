@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/synchronization.h"
 #include "base/tuning.h"
 #include "chunkserver/peer_messages.h"
 
@@ -47,6 +48,30 @@ Task<> LaneMonitor::ExchangeBarrier(Instant send_time) {
   while (!unanswered_send_times_.empty() && unanswered_send_times_.front() <= send_time) {
     unanswered_send_times_.pop_front();
   }
+}
+
+struct MonitoredLanes::ReachabilityCheck {
+  Task<> CallUntilAnswered(Rpc& rpc, Clock& clock, std::shared_ptr<Channel> channel) {
+    for (Duration timeout = kPromptReplyTime;; co_await Sleep(clock, kRecoveryRetryDelay)) {
+      const Status status = (co_await rpc.Call(channel, kGetLeaseStatus, {}, timeout)).status();
+      if (status.ok()) break;
+      if (status.code() == StatusCode::kTimeout)
+        timeout = std::min(2 * timeout, kUnusableServerTimeout);
+    }
+    answered.NotifyAll();
+  }
+
+  Condition answered;
+  Task<> calls;
+};
+
+Task<> MonitoredLanes::WaitUntilReachable(Rpc& rpc, Clock& clock) {
+  std::shared_ptr<ReachabilityCheck> check = reachability_check_.lock();
+  if (!check || !check->calls.IsRunning()) {
+    reachability_check_ = check = std::make_shared<ReachabilityCheck>();
+    check->calls = check->CallUntilAnswered(rpc, clock, GetChannel(Lane::kForeground));
+  }
+  if (check->calls.IsRunning()) co_await check->answered.Wait();
 }
 
 std::shared_ptr<MonitoredLanes> LanePool::GetLanes(const Endpoint& endpoint) {

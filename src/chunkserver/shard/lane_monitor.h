@@ -70,8 +70,14 @@ class MonitoredLanes {
   Duration GetProbeLatency() const { return probe_latency_; }
   void RecordProbeLatency(Duration latency) { probe_latency_ += (latency - probe_latency_) / 16; }
 
+  // Completes once the peer's shard has answered a call. All waiters share those calls.
+  Task<> WaitUntilReachable(Rpc& rpc, Clock& clock);
+
  private:
+  struct ReachabilityCheck;
+
   Lanes lanes_;
+  std::weak_ptr<ReachabilityCheck> reachability_check_;  // Owned by its waiters.
   Duration probe_latency_{};
   std::array<LaneMonitor, kAppendLanes.size() + 1> monitors_;
   PiggybackQueue piggyback_queue_;

@@ -111,12 +111,11 @@ class Shard final : public ShardControl {
     return report;
   }
   ShardMetrics CollectMetrics() const override { return chunks_.CollectMetrics(); }
-  const SnapshotTable* MarkSnapshots(ChunkId id, Epoch epoch,
-                                     const SnapshotTable& target) override {
+  StableSnapshots MarkSnapshots(ChunkId id, Epoch epoch, const SnapshotTable& target) override {
     const Chunk* chunk = chunks_.FindChunk(id);
     Primary* primary = chunk != nullptr ? chunk->GetPrimary() : nullptr;
     return primary != nullptr && primary->GetEpoch() == epoch ? primary->MarkSnapshots(target)
-                                                              : nullptr;
+                                                              : StableSnapshots();
   }
 
  private:

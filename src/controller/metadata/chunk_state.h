@@ -67,7 +67,16 @@ struct WitnessWait {
   Instant started_at;
   ReplicaId absent_id;
   bool lacks_acknowledged_records = false;  // The other two members do.
+  bool has_timed_out = false;  // The absent member is lost, and some writer has not answered.
+  // Since when only writers whose opens have not completed are awaited.
+  std::optional<Instant> opening_writer_wait_time;
   absl::btree_map<uint64_t, WriterReport> reports_by_handle_id;
+};
+
+// The records of `epoch` through `seq` were stable when a chunk reported its snapshot markers.
+struct MarkerPosition {
+  Epoch epoch = 0;
+  Seq seq = 0;
 };
 
 // The leader's view of one chunk.
@@ -78,6 +87,7 @@ struct ChunkState {
   ChunkPlan plan;
   std::unique_ptr<ChunkLag> lag;  // Null if no replica lags.
   std::unique_ptr<WitnessWait> witness_wait;
+  MarkerPosition marker_position;  // The last that was reported to this leader.
 
   // From the primary's reports. `in_sync_boot_counts` outlives the epoch, as a hint.
   std::array<uint64_t, kReplicaSlotCount> in_sync_boot_counts{};

@@ -69,7 +69,10 @@ bool IsOwnDirectory(const ClusterState& state, const NodeState& node,
         identity.registered_boot_count() == 0 && !state.IsReconciled(node);
     return has_never_served || IsDiskCurrent(state, node, request, peer_positions);
   }
-  const bool has_damaged_identity = request.is_damaged() && request.is_new_disk();
+  // With a damaged identity file, only the log's position tells the disk from an earlier copy.
+  const bool has_damaged_identity =
+      request.is_damaged() && request.is_new_disk() &&
+      (node.positions.empty() || request.positions(0) >= node.positions.front());
   // The record was restored from a backup that is older than the directory's admission.
   const bool is_newer_than_record = identity.registered_boot_count() > node.record.boot_count() ||
                                     (IsDiskFromBeforeRestore(state, request) &&

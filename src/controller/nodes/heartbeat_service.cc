@@ -81,7 +81,7 @@ Result<NodeState*> FindSender(ClusterState& state, const proto::HeartbeatRequest
 auto GetConditions(const proto::NodeStats& stats) {
   return std::tuple(stats.is_low_on_space(), stats.disk_failure().empty(), stats.is_stopping(),
                     stats.is_clock_rate_wrong(), stats.has_stopped_shards(),
-                    stats.saved_records_version());
+                    stats.saved_records_version(), stats.is_unconfirmed_copy());
 }
 
 // Records the response to `request`. Returns false if the earlier ones were lost or late.

@@ -196,7 +196,8 @@ Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, RestoreV
       node == nullptr || IsOwnDirectory(context.state, *node, request, peer_positions);
   if (!is_own_directory && !node->record.allows_disk_replacement()) {
     // The directory first stores the cluster ID, so that its retries cannot join an empty etcd.
-    if (identity.cluster_id() == 0) {
+    // A damaged one stays as it is, since an intact identity file would let it be formatted.
+    if (identity.cluster_id() == 0 && !request.is_damaged()) {
       response.set_next_boot_count(identity.boot_count());
       return response;
     }

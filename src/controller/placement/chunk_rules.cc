@@ -247,8 +247,11 @@ ChunkHealth ComputeHealth(const ChunkState& chunk) {
                                                   : ChunkHealth::kUnavailable;
   }
   if (chunk.has_unrepairable_data) return ChunkHealth::kDamaged;
-  const size_t in_sync_count =
-      CountMembers([&](uint8_t index) { return IsReplicaInSync(chunk, index); });
+  // M5. After a crash of a node that is still marked as a copy, no writer is a witness.
+  const size_t in_sync_count = CountMembers([&](uint8_t index) {
+    return IsReplicaInSync(chunk, index) &&
+           !chunk.nodes[index]->session.stats.is_unconfirmed_copy();
+  });
   return in_sync_count == kReplicaCount ? ChunkHealth::kHealthy : ChunkHealth::kDegraded;
 }
 

@@ -88,6 +88,7 @@ void StoreHandover(LeaderContext& context, ChunkState& chunk, ChunkRecord record
 }  // namespace
 
 void CreateChunk(LeaderContext& context, ChunkState& chunk, const Copyset& copyset) {
+  chunk.marker_position = {};
   SupersedeSurveyedReplicas(context.state, chunk);
   // This forced recovery has no source, so its record does not show it.
   if (chunk.record.is_unverified) {
@@ -168,6 +169,7 @@ bool GrantNextEpoch(LeaderContext& context, ChunkState& chunk) {
 
 void ReplaceLostMembers(LeaderContext& context, ChunkState& chunk, ReplicaId source,
                         const Copyset& copyset) {
+  chunk.marker_position = {};
   SupersedeSurveyedReplicas(context.state, chunk);
   ChunkRecord record = GetTrustedRecord(context, chunk);
   const auto listed = std::ranges::find(record.replicas, source, &ReplicaRecord::id);
@@ -192,6 +194,7 @@ void ReplaceLostMembers(LeaderContext& context, ChunkState& chunk, ReplicaId sou
 
 void EndForcedRecovery(LeaderContext& context, ChunkState& chunk) {
   CLEAT_COVER("forced_recovery_ended_without_survivor");
+  chunk.marker_position = {};
   ChunkRecord record = chunk.record;
   record.required_member_mask &=
       ~(ChunkRecord::kForcedRecoveryBit | 1U << record.GetSurvivorIndex());
@@ -201,6 +204,7 @@ void EndForcedRecovery(LeaderContext& context, ChunkState& chunk) {
 
 void AbandonMember(LeaderContext& context, ChunkState& chunk, uint8_t index) {
   CLEAT_COVER("forced_recovery_abandoned_member");
+  chunk.marker_position = {};
   ChunkRecord record = MakeFencingRecord(context, chunk);
   record.required_member_mask &= ~(1U << index);
   record.replicas[index].disk = {};  // The others may reuse the seq values of its writes.

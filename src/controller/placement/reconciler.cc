@@ -8,6 +8,7 @@
 #include "controller/placement/chunk_transitions.h"
 #include "controller/placement/reported_health.h"
 #include "controller/restore/restored_replicas.h"
+#include "controller/volumes/witness_service.h"
 #include "rpc/heartbeat_methods.h"
 
 namespace cleat {
@@ -230,6 +231,11 @@ void Reconciler::AdvanceGrant(ChunkState& chunk) {
     const auto successor = SelectPrimary(chunk, context_.Now(), record.primary_index);
     if (successor) return RequestHandover(context_, chunk, *successor);
     Defer(chunk);
+  }
+  // M5. A primary that waits for a silent member keeps its epoch.
+  if (const auto member = FindMemberReachingWitness(chunk);
+      member && record.successor_index == kNoIndex) {
+    return RequestHandover(context_, chunk, *member);
   }
   if (record.learner_phase == LearnerPhase::kPromoting) {
     if (chunk.phase == proto::PrimaryReport::AWAITING_MEMBERS ||

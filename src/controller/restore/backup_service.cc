@@ -84,6 +84,8 @@ std::string ConvertValue(std::string_view key, std::string value, uint64_t resto
   volume.mutable_checked_epochs()->clear_size_bytes();
   SetRecoveredChunkCount(volume, GetChunkCount(volume.size_bytes()));
   if (volume.snapshot_id() != 0) volume.set_needs_snapshot_markers(true);  // X9
+  // Their opens may have completed since.
+  for (proto::OpenWriter& writer : *volume.mutable_open_writers()) writer.clear_is_opening();
   volume.clear_clone_source();  // It may have been completed since. No chunk is created empty.
   return volume.SerializeAsString();
 }

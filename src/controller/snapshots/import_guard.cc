@@ -1,6 +1,7 @@
 #include "controller/snapshots/import_guard.h"
 
 #include "controller/snapshots/snapshot_records.h"
+#include "controller/volumes/open_writers.h"
 #include "rpc/snapshot_methods.h"
 
 namespace cleat {
@@ -36,11 +37,12 @@ Status CheckImportAllowsSnapshot(const proto::VolumeRecord& volume,
     return {StatusCode::kInvalidArgument, "snapshot names that start with {} are reserved",
             kImportSnapshotName};
   }
-  if (volume.open_writers().empty()) return {};
+  const proto::OpenWriter* writer = FindLastWriter(volume);
+  if (writer == nullptr) return {};
   return {StatusCode::kConflict,
           "volume {} is in use by {}. Close it; if that process has died, open and close the "
           "volume as a writer",
-          volume.name(), volume.open_writers().rbegin()->description()};
+          volume.name(), writer->description()};
 }
 
 }  // namespace cleat

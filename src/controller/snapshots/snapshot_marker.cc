@@ -5,6 +5,8 @@
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "controller/snapshots/snapshot_records.h"
+#include "controller/volumes/witness_service.h"
+#include "replication/log_runs.h"
 #include "rpc/snapshot_methods.h"
 
 namespace cleat {
@@ -59,6 +61,7 @@ Task<> SnapshotMarker::RunRounds() {
       if (volume->record.needs_snapshot_markers() || round_.reported != round_.target) {
         proto::VolumeRecord record = volume->record;
         ApplyReportedSnapshots(record, round_.reported, context_.GenerateId());
+        AddMarkerPositions(*volume, record);
         co_await context_.writer.WriteVolume(std::move(record));
       }
       has_surveyed_chunks_ = true;
@@ -87,7 +90,7 @@ bool SnapshotMarker::SendMarkers(const VolumeState& volume) {
   bool is_complete = true;
   for (const ChunkState& chunk : volume.chunks) {
     const uint64_t index = chunk.record.chunk.index;
-    // Only a forced recovery can undo a stable record.
+    // Only a forced recovery can undo a record that has a witness.
     const Epoch min_epoch = volume.record.has_max_intact_snapshot_id()
                                 ? chunk.record.epoch + (chunk.has_pending_write ? 1 : 0)
                                 : 0;
@@ -114,9 +117,21 @@ Task<> SnapshotMarker::CallNode(std::shared_ptr<Channel> channel,
   const auto table = response.ok() ? SnapshotTable::Decode(response->body.table()) : std::nullopt;
   if (!table) co_return;
   round_.reported.Merge(*table);
-  for (const uint64_t index : response->body.chunk_indexes()) {
+  const proto::MarkSnapshotsResponse& marks = response->body;
+  for (int position = 0; position < marks.chunk_indexes_size(); ++position) {
+    const uint64_t index = marks.chunk_indexes(position);
     const auto requested = request.chunk_epochs().find(index);
-    if (requested != request.chunk_epochs().end()) round_.marked_epochs[index] = requested->second;
+    ChunkState* chunk = context_.state.FindChunk({volume_id_, index});
+    // M5. The merge of a later epoch may have passed without this report.
+    if (requested == request.chunk_epochs().end() || chunk == nullptr || chunk->has_pending_write ||
+        chunk->record.epoch != requested->second) {
+      continue;
+    }
+    round_.marked_epochs[index] = chunk->record.epoch;
+    // Release 0.3.0 names no seq, so only the third member or a later epoch is a witness.
+    chunk->marker_position = {chunk->record.epoch, position < marks.stable_seqs_size()
+                                                       ? marks.stable_seqs(position)
+                                                       : kMaxSeq};
   }
 }
 

@@ -6,6 +6,7 @@
 #include "controller/placement/unusable_primaries.h"
 #include "controller/snapshots/import_guard.h"
 #include "controller/snapshots/snapshot_records.h"
+#include "controller/volumes/open_writers.h"
 #include "controller/volumes/volume_service.h"
 #include "controller/volumes/witness_service.h"
 #include "controller/volumes/writer_epochs.h"
@@ -92,6 +93,27 @@ absl::btree_set<uint64_t> HandleUnansweredChunks(LeaderContext& context, VolumeS
   return relayed_indexes;
 }
 
+Task<Status> StoreCompletedOpen(LeaderContext& context, proto::VolumeRecord record,
+                                const proto::OpenVolumeRequest& request) {
+  CLEAT_CO_ASSIGN_OR_RETURN(const bool has_changed, CompleteOpen(record, request.user().handle_id(),
+                                                                 request.checked_writer_epoch()));
+  if (!has_changed) co_return Status();
+  CLEAT_CO_RETURN_IF_ERROR(FindWritableVolume(context, request.name()));
+  co_await context.writer.WriteVolume(std::move(record));
+  co_return Status();
+}
+
+proto::VolumeRoutes BuildWriterRoutes(const ClusterState& state, const VolumeState& volume,
+                                      const proto::OpenVolumeRequest& request,
+                                      WriterEpoch writer_epoch) {
+  proto::VolumeRoutes routes = BuildRoutes(volume, {});
+  routes.set_writer_epoch(writer_epoch);
+  routes.set_snapshot_id(volume.record.snapshot_id());
+  routes.set_needs_size_check(request.obeys_size_check());
+  routes.set_max_write_bytes(FindMaxWriteBytes(state));
+  return routes;
+}
+
 // A repetition of an open that has taken the latest epoch also passes.
 Status CheckOpenCondition(const proto::VolumeRecord& volume,
                           const proto::OpenVolumeRequest& request) {
@@ -135,7 +157,10 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVeri
     }
     co_await WaitUntilWritable(context, request.name());
   }
-  if (request.is_size_check()) CLEAT_CO_RETURN_IF_ERROR(co_await ConfirmLeadership(context));
+  if (request.is_size_check()) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await ConfirmLeadership(context));
+    co_await WaitUntilWritable(context, request.name());
+  }
   CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* volume,
                             FindPermittedVolume(context.state, request.name(), peer));
   CLEAT_CO_RETURN_IF_ERROR(CheckOpenCondition(volume->record, request));
@@ -161,24 +186,28 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVeri
   if (!request.as_writer()) {
     proto::VolumeRoutes routes = BuildRoutes(*volume, {});
     if (snapshot_name) *routes.mutable_snapshot() = std::move(snapshot);
+    if (request.is_size_check() && request.has_user() && kWriters.Contains(peer.role)) {
+      CLEAT_CO_RETURN_IF_ERROR(co_await StoreCompletedOpen(context, volume->record, request));
+    }
     co_return routes;
   }
   CLEAT_CO_RETURN_IF_ERROR(FindWritableVolume(context, request.name()));
+  // The client may use the answer to any copy of its request.
+  if (const auto* writer = FindOpenWriter(volume->record, request.user().handle_id())) {
+    co_return BuildWriterRoutes(context.state, *volume, request, writer->writer_epoch());
+  }
   const VolumeId id = volume->GetId();
   const WriterEpoch writer_epoch = volume->record.writer_epoch() + 1;
   proto::VolumeRecord record = volume->record;
   if (request.obeys_size_check()) AddCheckedWriterEpochs(record, writer_epoch);
   record.set_writer_epoch(writer_epoch);
-  if (request.has_user()) AddOpenWriter(record, request.user(), writer_epoch, peer);
+  if (request.has_user()) {
+    AddOpenWriter(record, request.user(), writer_epoch, peer, request.obeys_size_check());
+  }
   co_await context.writer.WriteVolume(std::move(record));
   volume = context.state.FindVolume(id);
   if (volume == nullptr) co_return Status(StatusCode::kNotFound, "the volume was deleted");
-  proto::VolumeRoutes routes = BuildRoutes(*volume, {});
-  routes.set_writer_epoch(writer_epoch);
-  routes.set_snapshot_id(volume->record.snapshot_id());
-  routes.set_needs_size_check(request.obeys_size_check());
-  routes.set_max_write_bytes(FindMaxWriteBytes(context.state));
-  co_return routes;
+  co_return BuildWriterRoutes(context.state, *volume, request, writer_epoch);
 }
 
 Status ReportUse(LeaderContext& context, proto::ReportUseRequest& request,
@@ -188,6 +217,7 @@ Status ReportUse(LeaderContext& context, proto::ReportUseRequest& request,
   }
   const VolumeId id{request.volume_id()};
   CLEAT_RETURN_IF_ERROR(CheckVolumeAccess(peer, id));
+  CLEAT_RETURN_IF_ERROR(ValidateWitnessReports(request));
   if (request.is_closed()) {
     context.volume_users.Remove(id, request.user().handle_id());
   } else {
@@ -205,6 +235,11 @@ Task<Result<proto::ReportUseResponse>> StoreUse(LeaderContext& context,
     co_await context.transactions.WaitForCommit();
   }
   if (volume == nullptr) co_return proto::ReportUseResponse();
+  if (request.writer_epoch() > volume->record.writer_epoch()) {
+    co_return Status(StatusCode::kUnavailable,
+                     "writer epoch {} is newer than the controller's metadata",
+                     request.writer_epoch());
+  }
   proto::VolumeRecord record = volume->record;
   const bool has_new_acknowledgments = AddFinalAcknowledgments(record, request);
   if (!UpdateOpenWriters(record, request, peer) && !has_new_acknowledgments) {

@@ -12,6 +12,7 @@
 #include "controller/placement/placement.h"
 #include "controller/snapshots/import_guard.h"
 #include "controller/snapshots/snapshot_records.h"
+#include "controller/volumes/open_writers.h"
 #include "controller/volumes/routing_service.h"
 #include "controller/volumes/writer_epochs.h"
 #include "rpc/heartbeat_methods.h"
@@ -307,11 +308,11 @@ Status CheckNotInUse(const LeaderContext& context, const VolumeState& volume) {
     return {StatusCode::kUnavailable,
             "the new leader does not yet know whether volume {} is in use", volume.record.name()};
   }
-  if (!volume.record.open_writers().empty()) {
+  if (const proto::OpenWriter* writer = FindLastWriter(volume.record)) {
     return {StatusCode::kConflict,
             "volume {} may be in use by {}, which has not closed it. It may be paused or cut off; "
             "if it has ended, pass --force",
-            volume.record.name(), volume.record.open_writers().rbegin()->description()};
+            volume.record.name(), writer->description()};
   }
   return {};
 }

@@ -8,8 +8,8 @@ namespace cleat {
 namespace {
 
 constexpr size_t kMaxUserDescriptionBytes = 160;
-// A live writer must stay listed while its successors try to open: it is their witness (M5).
-constexpr int kMaxOpenWriters = 16;
+
+}  // namespace
 
 std::string DescribeUser(const proto::VolumeUser& user, const PeerIdentity& peer) {
   std::string description =
@@ -18,51 +18,6 @@ std::string DescribeUser(const proto::VolumeUser& user, const PeerIdentity& peer
     description += fmt::format(" with credential {:016x}", peer.credential_id);
   }
   return description;
-}
-
-}  // namespace
-
-void AddOpenWriter(proto::VolumeRecord& volume, const proto::VolumeUser& user,
-                   uint64_t writer_epoch, const PeerIdentity& peer) {
-  auto& writers = *volume.mutable_open_writers();
-  // Each retry of an open takes another writer epoch, and the last one counts.
-  const auto earlier = std::ranges::find(writers, user.handle_id(), &proto::OpenWriter::handle_id);
-  if (earlier != writers.end()) writers.erase(earlier);
-  if (writers.size() == kMaxOpenWriters) {
-    // The oldest entry now stands for the next one too, so only a later writer can remove it.
-    writers[0].clear_handle_id();
-    writers.erase(writers.begin() + 1);
-  }
-  proto::OpenWriter& writer = *writers.Add();
-  writer.set_handle_id(user.handle_id());
-  writer.set_writer_epoch(writer_epoch);
-  writer.set_description(DescribeUser(user, peer));
-}
-
-bool UpdateOpenWriters(proto::VolumeRecord& volume, const proto::ReportUseRequest& report,
-                       const PeerIdentity& peer) {
-  auto& writers = *volume.mutable_open_writers();
-  if (!report.is_closed()) {
-    // A handle of release 0.2.0 that is still open states its mode only in its description.
-    const bool is_writer =
-        report.has_fenced() || report.user().description().starts_with("a writer ");
-    const bool is_newest =
-        writers.empty() || (writers.rbegin()->writer_epoch() != 0 &&
-                            writers.rbegin()->writer_epoch() < report.writer_epoch());
-    if (!is_writer || !is_newest) return false;
-    AddOpenWriter(volume, report.user(), report.writer_epoch(), peer);
-    return true;
-  }
-  const auto writer =
-      std::ranges::find(writers, report.user().handle_id(), &proto::OpenWriter::handle_id);
-  if (writer == writers.end()) return false;
-  // Its fences follow the records of its predecessors, so its report replaces theirs.
-  if (report.has_fenced()) {
-    volume.set_has_all_acknowledgments(!report.witness_reports().empty() &&
-                                       !report.has_unidentified_acknowledgments());
-  }
-  writers.erase(report.has_fenced() ? writers.begin() : writer, writer + 1);
-  return true;
 }
 
 void VolumeUsers::Record(VolumeId volume, const proto::VolumeUser& user, const PeerIdentity& peer,

@@ -5,18 +5,12 @@
 #include <string>
 #include <vector>
 
-#include "rpc/metadata.pb.h"
 #include "rpc/routing_methods.h"
 
 namespace cleat {
 
-// Silence does not show that a writer has ended, so the volume's record lists it until it closes.
-void AddOpenWriter(proto::VolumeRecord& volume, const proto::VolumeUser& user,
-                   uint64_t writer_epoch, const PeerIdentity& peer);
-// Removes a writer that has closed, and those that it has fenced. Adds one that opened before the
-// record was upgraded or restored. Returns whether `volume` has changed.
-bool UpdateOpenWriters(proto::VolumeRecord& volume, const proto::ReportUseRequest& report,
-                       const PeerIdentity& peer);
+// Returns a printable description.
+std::string DescribeUser(const proto::VolumeUser& user, const PeerIdentity& peer);
 
 // The open handles that this leader has heard from. Not thread-safe.
 class VolumeUsers {

@@ -4,6 +4,7 @@
 
 #include "base/test_hooks.h"
 #include "controller/placement/chunk_rules.h"
+#include "controller/volumes/open_writers.h"
 #include "replication/witness.h"
 
 namespace cleat {
@@ -13,6 +14,13 @@ namespace {
 constexpr Duration kWriterReportTimeout = kUseReportInterval + kUnusableServerTimeout;
 // Bounds a volume's record. A further gap counts as acknowledged, which can only delay a merge.
 constexpr int kMaxAcknowledgmentGaps = 1024;
+// Such a writer is waiting for the chunk, so it answers at once if it runs.
+constexpr Duration kOpeningWriterTimeout = 500ms;
+// A report has at most one run, and one unanswered write, for each request in flight.
+constexpr size_t kMaxReportEntryCount = 2 * kMaxRequestSpan;
+// For the reports in one heartbeat response. Further ones follow in the next.
+constexpr size_t kMaxReportBytesPerVolume = kMiB;
+constexpr size_t kMaxReportBytesPerResponse = 8 * kMiB;
 
 std::optional<uint8_t> FindAbsentIndex(const ChunkState& chunk) {
   for (uint8_t index = 0; chunk.witness_wait && index < kReplicaCount; ++index) {
@@ -27,12 +35,24 @@ LogRuns GetFinalAcknowledgments(const proto::VolumeRecord& volume, int chunk_ind
     return {};
   }
   const Epoch epoch = volume.acknowledged_epochs(chunk_index);
-  LogRuns runs = {{1, volume.acknowledged_seqs(chunk_index), epoch}};
+  LogRuns gaps;
   for (const auto& gap : volume.acknowledgment_gaps()) {
-    if (std::cmp_not_equal(gap.chunk_index(), chunk_index)) continue;
-    runs = SubtractRuns(runs, LogRuns{{gap.first_seq(), gap.last_seq(), epoch}});
+    if (std::cmp_equal(gap.chunk_index(), chunk_index))
+      gaps.push_back({gap.first_seq(), gap.last_seq(), epoch});
   }
-  return runs;
+  return FindGaps(gaps, 1, volume.acknowledged_seqs(chunk_index), epoch);
+}
+
+// The leader is the witness of its markers, as a writer is of its writes.
+LogRuns GetMarkerAcknowledgments(const proto::VolumeRecord& volume, const ChunkState& chunk) {
+  MarkerPosition position = chunk.marker_position;
+  if (const auto index = static_cast<int>(chunk.record.chunk.index);
+      position.seq == 0 &&
+      index < std::min(volume.marker_epochs_size(), volume.marker_seqs_size())) {
+    position = {volume.marker_epochs(index), volume.marker_seqs(index)};
+  }
+  if (position.seq == 0 || CLEAT_MUTATION("markers_without_witness")) return {};
+  return {{1, position.seq, position.epoch}};
 }
 
 void SetAcknowledgmentGaps(proto::VolumeRecord& volume, uint64_t chunk_index, const LogRuns& gaps) {
@@ -48,49 +68,110 @@ void SetAcknowledgmentGaps(proto::VolumeRecord& volume, uint64_t chunk_index, co
   }
 }
 
-// Returns nothing while the report of a writer is awaited.
-std::optional<proto::WitnessReport> CombineReports(const LeaderContext& context,
-                                                   const ChunkState& chunk) {
-  const WitnessWait& wait = *chunk.witness_wait;
+// What the writers of a chunk know, as far as they have reported.
+struct WriterEvidence {
+  proto::WitnessReport last_report;  // Of the latest writer whose fence was acknowledged.
+  LogRuns acknowledged;
+  bool is_complete = true;  // Apart from the writers whose opens have not completed.
+  bool awaits_opening_writer = false;
+};
+
+WriterEvidence CollectEvidence(const ClusterState& state, const ChunkState& chunk,
+                               bool is_member_lost) {
   const ChunkId id = chunk.record.chunk;
-  const proto::VolumeRecord& volume = context.state.FindVolume(id.volume)->record;
-  LogRuns acknowledged = GetFinalAcknowledgments(volume, static_cast<int>(id.index));
+  const proto::VolumeRecord& volume = state.FindVolume(id.volume)->record;
+  const auto find_report = [&](const proto::OpenWriter& writer) {
+    const auto& reports = chunk.witness_wait->reports_by_handle_id;
+    const auto entry = reports.find(writer.handle_id());
+    return entry != reports.end() && entry->second.report.writer_epoch() == writer.writer_epoch()
+               ? &entry->second
+               : nullptr;
+  };
+  std::vector<const proto::OpenWriter*> writers;
+  const proto::OpenWriter* last = nullptr;
+  for (const proto::OpenWriter& writer : volume.open_writers()) {
+    // F4. A forced recovery has fenced the writer, and given up its records.
+    if (is_member_lost && writer.writer_epoch() < chunk.record.initial_writer_epoch) continue;
+    writers.push_back(&writer);
+    const WitnessWait::WriterReport* entry = find_report(writer);
+    if (entry != nullptr && entry->has_fenced &&
+        (last == nullptr || IsPredecessor(volume, *last, writer))) {
+      last = &writer;
+    }
+  }
+  WriterEvidence evidence{
+      .acknowledged = GetFinalAcknowledgments(volume, static_cast<int>(id.index)),
+      .is_complete = last != nullptr || volume.has_all_acknowledgments()};
+  for (const proto::OpenWriter* writer : writers) {
+    if (last != nullptr && IsPredecessor(volume, *writer, *last)) continue;
+    const WitnessWait::WriterReport* entry = find_report(*writer);
+    if (entry == nullptr || entry->report.epoch() != chunk.record.epoch) {
+      evidence.awaits_opening_writer |= writer->is_opening();
+      evidence.is_complete &= writer->is_opening();
+    }
+    if (entry == nullptr) continue;
+    evidence.acknowledged =
+        UniteAcknowledgments(evidence.acknowledged, *DecodeRuns(entry->report.acknowledged()));
+    if (writer == last) evidence.last_report = entry->report;
+  }
+  // A restored record lacks a writer that opened after the backup, until that has reported.
+  evidence.is_complete &= std::max(id.volume.value, GetAcknowledgedEpoch(evidence.acknowledged)) >=
+                          state.cluster.record.restore_version();
+  return evidence;
+}
+
+// Such a writer has written nothing, but the merge may lack its fence. So its open must fail.
+void AbortIncompleteOpens(LeaderContext& context, ChunkState& chunk) {
+  std::optional<Instant>& wait_time = chunk.witness_wait->opening_writer_wait_time;
+  if (!wait_time) wait_time = context.Now();
+  const VolumeState& volume = *context.state.FindVolume(chunk.record.chunk.volume);
+  if (context.Now() < *wait_time + kOpeningWriterTimeout || volume.has_pending_write ||
+      volume.is_being_deleted) {
+    return;
+  }
+  CLEAT_COVER("incomplete_open_aborted");
+  proto::VolumeRecord record = volume.record;
+  RemoveOpeningWriters(record);
+  std::ignore = context.writer.WriteVolume(std::move(record));
+}
+
+// Whether an operator has accepted that the merge may lack the writes of the lost member. Damage
+// alone is no such consent: the member's disk may still have the last copy.
+bool IsLossAccepted(const ChunkState& chunk, uint8_t lost_index) {
+  const NodeState& node = *chunk.nodes[lost_index];
+  const DiskId disk = chunk.record.replicas[lost_index].disk;
+  // A forced recovery has abandoned it, or it was unassigned while the others were in sync.
+  if (!disk) return true;
+  return !chunk.witness_wait->lacks_acknowledged_records &&
+         (IsDeclaredLost(node) || disk != node.GetDisk());
+}
+
+// Returns nothing while the report of a writer, or the command of an operator, is awaited.
+std::optional<proto::WitnessReport> CombineReports(LeaderContext& context, ChunkState& chunk) {
+  WitnessWait& wait = *chunk.witness_wait;
+  const ChunkId id = chunk.record.chunk;
   const std::optional<uint8_t> absent_index = FindAbsentIndex(chunk);
   const bool is_member_lost = absent_index && IsMemberLost(chunk, *absent_index);
-  proto::WitnessReport combined;
-  bool is_complete = true;
-  bool covers_closed_writers = volume.has_all_acknowledgments();
-  for (int index = volume.open_writers_size() - 1; index >= 0; --index) {
-    const proto::OpenWriter& writer = volume.open_writers(index);
-    // F4. A forced recovery has fenced the writer, and given up its records.
-    if (is_member_lost && writer.writer_epoch() < chunk.record.initial_writer_epoch) break;
-    const auto entry = wait.reports_by_handle_id.find(writer.handle_id());
-    if (entry == wait.reports_by_handle_id.end()) {
-      is_complete = false;
-      continue;
-    }
-    const auto& [report, has_fenced] = entry->second;
-    is_complete &= report.epoch() == chunk.record.epoch;
-    acknowledged = UniteAcknowledgments(acknowledged, *DecodeRuns(report.acknowledged()));
-    if (has_fenced) {
-      combined = report;
-      covers_closed_writers = true;
-      break;
-    }
+  WriterEvidence evidence = CollectEvidence(context.state, chunk, is_member_lost);
+  wait.has_timed_out = is_member_lost && !evidence.is_complete &&
+                       context.Now() >= wait.started_at + kWriterReportTimeout;
+  if (evidence.is_complete && evidence.awaits_opening_writer) {
+    AbortIncompleteOpens(context, chunk);
+    return std::nullopt;
   }
-  is_complete &= covers_closed_writers;
-  // A restored record lacks a writer that opened after the backup, until that has reported.
-  const uint64_t restore_version = context.state.cluster.record.restore_version();
-  is_complete &= std::max(id.volume.value, GetAcknowledgedEpoch(acknowledged)) >= restore_version;
-  if (restore_version != 0 && CLEAT_MUTATION("trust_quorum_after_restore")) {
+  wait.opening_writer_wait_time.reset();
+  LogRuns acknowledged = UniteAcknowledgments(
+      evidence.acknowledged,
+      GetMarkerAcknowledgments(context.state.FindVolume(id.volume)->record, chunk));
+  if (context.state.cluster.record.restore_version() != 0 &&
+      CLEAT_MUTATION("trust_quorum_after_restore")) {
     acknowledged.clear();
-  } else if (!is_complete) {
+  } else if (!evidence.is_complete) {
     // No witness exists once the member is lost and the writer has ended.
-    if (!is_member_lost || context.Now() < wait.started_at + kWriterReportTimeout) {
-      return std::nullopt;
-    }
+    if (!wait.has_timed_out || !IsLossAccepted(chunk, *absent_index)) return std::nullopt;
     CLEAT_COVER("witness_lost");
   }
+  proto::WitnessReport combined = std::move(evidence.last_report);
   combined.set_volume_id(id.volume.value);
   combined.set_chunk_index(id.index);
   combined.set_epoch(chunk.record.epoch);
@@ -102,7 +183,7 @@ std::string DescribeWitnessWait(const VolumeState& volume, const ChunkState& chu
                                 uint8_t absent_index) {
   const std::string& node_name = chunk.nodes[absent_index]->record.name();
   const bool is_lost = IsMemberLost(chunk, absent_index);
-  if (is_lost && chunk.witness_wait->lacks_acknowledged_records) {
+  if (FindLostRecordHolder(chunk)) {
     return fmt::format(
         "may have lost acknowledged writes that only node {} had; bring back its disk, "
         "or run `cleat volume force-recover {} --accept-data-loss`",
@@ -134,13 +215,59 @@ bool IsAwaitedAsWitness(const NodeState& node) {
 
 std::optional<uint8_t> FindLostRecordHolder(const ChunkState& chunk) {
   const std::optional<uint8_t> index = FindAbsentIndex(chunk);
-  const bool has_lost_records =
-      index && chunk.witness_wait->lacks_acknowledged_records && IsMemberLost(chunk, *index);
-  return has_lost_records ? index : std::nullopt;
+  if (!index || !IsMemberLost(chunk, *index)) return std::nullopt;
+  const WitnessWait& wait = *chunk.witness_wait;
+  const bool needs_consent =
+      wait.lacks_acknowledged_records || (wait.has_timed_out && !IsLossAccepted(chunk, *index));
+  return needs_consent ? index : std::nullopt;
+}
+
+std::optional<uint8_t> FindMemberReachingWitness(const ChunkState& chunk) {
+  const std::optional<uint8_t> absent_index = FindAbsentIndex(chunk);
+  if (!absent_index || chunk.GetPrimary() == nullptr ||
+      chunk.phase != proto::PrimaryReport::RECOVERING || !IsReplicaIntact(chunk, *absent_index) ||
+      CanCommunicate(*chunk.GetPrimary(), *chunk.nodes[*absent_index])) {
+    return std::nullopt;
+  }
+  for (uint8_t index = 0; index < kReplicaCount; ++index) {
+    if (index != *absent_index && IsReplicaOnline(chunk, index) &&
+        CanCommunicate(*chunk.nodes[index], *chunk.nodes[*absent_index])) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+Status ValidateWitnessReports(const proto::ReportUseRequest& request) {
+  uint64_t min_index = 0;
+  for (const proto::WitnessReport& report : request.witness_reports()) {
+    const uint64_t index = report.chunk_index();
+    if (index < min_index || index >= GetChunkCount(kMaxVolumeBytes)) {
+      return {StatusCode::kInvalidArgument,
+              "chunk_index {} of a witness report is repeated, out of order or out of range",
+              index};
+    }
+    min_index = index + 1;
+    if (report.acknowledged().size() > kMaxReportEntryCount * sizeof(LogRun) ||
+        report.unanswered_writes().size() > kMaxReportEntryCount * sizeof(UnansweredWrite)) {
+      return {StatusCode::kTooLarge, "the witness report of chunk {} has over {} entries", index,
+              kMaxReportEntryCount};
+    }
+    const std::optional<LogRuns> runs = DecodeRuns(report.acknowledged());
+    if (!runs ||
+        std::cmp_not_equal(std::ranges::count(*runs, GetAcknowledgedEpoch(*runs), &LogRun::epoch),
+                           runs->size())) {
+      return {StatusCode::kInvalidArgument, "the witness report of chunk {} has malformed runs",
+              index};
+    }
+  }
+  return {};
 }
 
 void AnswerWitnessRequests(LeaderContext& context, const NodeState& node,
                            proto::HeartbeatResponse& response) {
+  absl::btree_map<uint64_t, size_t> bytes_by_volume_id;
+  size_t total_bytes = 0;
   for (const proto::WitnessRequest& request : node.session.stats.witness_requests()) {
     ChunkState* chunk = context.state.FindChunk({{request.volume_id()}, request.chunk_index()});
     if (chunk == nullptr || chunk->GetPrimary() != &node ||
@@ -149,8 +276,15 @@ void AnswerWitnessRequests(LeaderContext& context, const NodeState& node,
     }
     WitnessWait& wait = StartWitnessWait(*chunk, {request.absent_replica_id()}, context.Now());
     wait.lacks_acknowledged_records |= request.lacks_acknowledged_records();
+    if (FindMemberReachingWitness(*chunk)) context.state.QueueForReview(*chunk);
     if (request.lacks_acknowledged_records() && !FindLostRecordHolder(*chunk)) continue;
+    size_t& volume_bytes = bytes_by_volume_id[request.volume_id()];
+    if (volume_bytes >= kMaxReportBytesPerVolume || total_bytes >= kMaxReportBytesPerResponse)
+      continue;
     if (std::optional<proto::WitnessReport> report = CombineReports(context, *chunk)) {
+      const size_t report_bytes = report->ByteSizeLong();
+      volume_bytes += report_bytes;
+      total_bytes += report_bytes;
       *response.add_witness_reports() = *std::move(report);
     }
   }
@@ -158,23 +292,23 @@ void AnswerWitnessRequests(LeaderContext& context, const NodeState& node,
 
 proto::ReportUseResponse ExchangeWitnessReports(ClusterState& state, VolumeState& volume,
                                                 const proto::ReportUseRequest& request) {
-  const auto is_open = [&](uint64_t handle_id) {
-    return std::ranges::count(volume.record.open_writers(), handle_id,
-                              &proto::OpenWriter::handle_id) > 0;
-  };
   proto::ReportUseResponse response;
-  if (request.writer_epoch() == 0 || !is_open(request.user().handle_id())) return response;
+  const proto::OpenWriter* writer = FindOpenWriter(volume.record, request.user().handle_id());
+  if (writer == nullptr || request.writer_epoch() == 0) return response;
   for (const proto::WitnessReport& report : request.witness_reports()) {
     const ChunkState* chunk = state.FindChunk({volume.GetId(), report.chunk_index()});
-    if (chunk == nullptr || !chunk->witness_wait || !DecodeRuns(report.acknowledged())) continue;
+    if (chunk == nullptr || !chunk->witness_wait) continue;
     auto& reports = chunk->witness_wait->reports_by_handle_id;
-    absl::erase_if(reports, [&](const auto& entry) { return !is_open(entry.first); });
-    WitnessWait::WriterReport& entry = reports[request.user().handle_id()];
+    absl::erase_if(reports, [&](const auto& entry) {
+      return FindOpenWriter(volume.record, entry.first) == nullptr;
+    });
+    WitnessWait::WriterReport& entry = reports[writer->handle_id()];
     if (report.epoch() < entry.report.epoch()) continue;
     if (report.epoch() > entry.report.epoch() && chunk->GetPrimary() != nullptr) {
       state.RequestHeartbeat(*chunk->GetPrimary());
     }
     entry = {report, request.has_fenced() || !report.acknowledged().empty()};
+    entry.report.set_writer_epoch(request.writer_epoch());
   }
   for (const ChunkState& chunk : volume.chunks) {
     if (!chunk.witness_wait) continue;
@@ -190,11 +324,10 @@ bool AddFinalAcknowledgments(proto::VolumeRecord& volume, const proto::ReportUse
   const auto chunk_count = static_cast<int>(GetChunkCount(volume.size_bytes()));
   bool has_changed = false;
   for (const proto::WitnessReport& report : request.witness_reports()) {
-    const std::optional<LogRuns> reported = DecodeRuns(report.acknowledged());
-    if (!reported || std::cmp_greater_equal(report.chunk_index(), chunk_count)) continue;
+    if (std::cmp_greater_equal(report.chunk_index(), chunk_count)) continue;
     const auto index = static_cast<int>(report.chunk_index());
     const LogRuns stored = GetFinalAcknowledgments(volume, index);
-    const LogRuns united = UniteAcknowledgments(stored, *reported);
+    const LogRuns united = UniteAcknowledgments(stored, *DecodeRuns(report.acknowledged()));
     if (united == stored) continue;
     volume.mutable_acknowledged_epochs()->Resize(chunk_count, 0);
     volume.mutable_acknowledged_seqs()->Resize(chunk_count, 0);
@@ -207,7 +340,22 @@ bool AddFinalAcknowledgments(proto::VolumeRecord& volume, const proto::ReportUse
   return has_changed;
 }
 
+void AddMarkerPositions(const VolumeState& volume, proto::VolumeRecord& record) {
+  const auto chunk_count = static_cast<int>(volume.chunks.size());
+  record.mutable_marker_epochs()->Resize(chunk_count, 0);
+  record.mutable_marker_seqs()->Resize(chunk_count, 0);
+  for (int index = 0; index < chunk_count; ++index) {
+    const MarkerPosition position = volume.chunks[index].marker_position;
+    if (position.seq == 0) continue;
+    record.set_marker_epochs(index, position.epoch);
+    record.set_marker_seqs(index, position.seq);
+  }
+}
+
 void ClearFinalAcknowledgments(proto::VolumeRecord& volume, uint64_t chunk_index) {
+  if (std::cmp_less(chunk_index, volume.marker_seqs_size())) {
+    volume.set_marker_seqs(static_cast<int>(chunk_index), 0);
+  }
   if (std::cmp_less(chunk_index, volume.acknowledged_seqs_size())) {
     volume.set_acknowledged_seqs(static_cast<int>(chunk_index), 0);
     SetAcknowledgmentGaps(volume, chunk_index, {});

@@ -26,8 +26,8 @@ sys.stdin.readline()
 
 def test_stale_copies_with_damaged_identity_hide_write():
     """K652: two nodes restart in turn on stale copies of their disks, each with a flipped bit in
-    its identity file. They acknowledge a write while the third is stopped, and restart on their
-    real disks. Control: no bit flips, so each copy is refused until the real disk is back."""
+    its identity file. Each must be refused until its real disk is back. They then acknowledge a
+    write while the third is stopped, and restart. Control: no bit flips."""
     cluster = start_cluster("--controllers", "1", "--log-size", "16MiB", "--lease-duration", "3s")
     *names, lagging = CHUNKSERVERS
     cluster.create_volume()
@@ -46,21 +46,18 @@ def test_stale_copies_with_damaged_identity_hide_write():
         cluster.stop_node(name)
         wait_until_out_of_sync(cluster, name)
         swap_directory(name, "real", "stale")
-        if IS_CONTROL:
-            cluster.start_child_node(name)
-            cluster.wait_until_refused(name)
-            cluster.stop_node(name)
-            swap_directory(name, "stale", "real")
-        else:
+        if not IS_CONTROL:
             path = cluster.get_data_directory(name) / "identity"
             write_file_range(path, 40, bytes([read_file_range(path, 40, 1)[0] ^ 1]))
+        cluster.start_child_node(name)
+        cluster.wait_until_refused(name)
+        cluster.stop_node(name)
+        swap_directory(name, "stale", "real")
         cluster.start_node_and_wait_until_healthy(name)
     cluster.stop_node(lagging)
     write_pages(writer, {0: "acknowledged"})
     writer.close_volume()
     cluster.stop_nodes(names)
-    for name in [] if IS_CONTROL else names:
-        swap_directory(name, "stale", "real")
     for name in CHUNKSERVERS:
         cluster.start_child_node(name)
     status, data = Volume(timeout_s=30).read_range(0, PAGE_SIZE)

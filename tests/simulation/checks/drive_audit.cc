@@ -5,9 +5,6 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
-#include "chunkserver/node/checked_file.h"
-#include "chunkserver/node/disk_monitor.h"
-#include "rpc/heartbeat.pb.h"
 
 namespace cleat {
 namespace {
@@ -40,13 +37,6 @@ class OfflineDrive {
 
   RequestTable ReadCheckpointTable(StoredReplica& replica) {
     return simulation_.RunUntilDone(replica.GetCheckpointer().CheckpointNow())->request_table;
-  }
-
-  bool IsUnconfirmedCopy() {
-    const Result<std::string> contents = simulation_.RunUntilDone(
-        ReadCheckedFile(process_.GetDisk(), std::string(kIdentityFileName)));
-    proto::DiskIdentity identity;
-    return contents.ok() && identity.ParseFromString(*contents) && identity.is_unconfirmed_copy();
   }
 
   // Returns false if the replica is unreadable.
@@ -181,12 +171,6 @@ void AuditForcedRecoveries(Cluster& cluster, CheckedVolume& volume) {
     if (record.chunk.volume != volume.id) return;
     volume.may_lose_snapshots = true;
     AuditRecreation(cluster, volume, record);
-  });
-}
-
-bool HasUnconfirmedCopy(Cluster& cluster) {
-  return std::ranges::any_of(cluster.ListNodes(NodeKind::kChunkserver), [&](Node* node) {
-    return OfflineDrive(cluster.GetOptions(), *node).IsUnconfirmedCopy();
   });
 }
 

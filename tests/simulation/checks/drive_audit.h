@@ -26,8 +26,4 @@ void AuditImages(Cluster& cluster, const CheckedVolume& volume, Node& node);
 void AuditReplicas(Cluster& cluster, const CheckedVolume& volume, const proto::VolumeInfo& info,
                    const std::vector<std::string>& contents, const Node* rotten_node);
 
-// M5. Whether a drive still has the mark of a copied directory. A node clears it only with its next
-// report after it has caught up, so a crash can leave it although the cluster was healthy.
-bool HasUnconfirmedCopy(Cluster& cluster);
-
 }  // namespace cleat

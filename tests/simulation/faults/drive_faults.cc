@@ -21,6 +21,11 @@ Task<> ReplaceContents(FaultContext& context, Node& node, DriveSnapshot contents
 }
 
 // Inverts a bit in a block. In a log, it prefers those that have changed since `earlier`.
+void RecordFileDamage(Node& node, std::string_view file_name) {
+  node.has_damaged_identity |= file_name == "identity";
+  node.has_damaged_log |= file_name.ends_with(".log");
+}
+
 void CorruptBlock(FaultContext& context, Node& node, const DriveSnapshot& earlier) {
   SimulatedDrive& drive = node.machine.GetDrive();
   const auto& [name, earlier_contents] = context.random.DrawElement(earlier);
@@ -37,6 +42,7 @@ void CorruptBlock(FaultContext& context, Node& node, const DriveSnapshot& earlie
   const uint64_t offset = index * kBlockBytes + context.random.DrawLogUniform(1, kBlockBytes) - 1;
   if (offset >= file->GetSize()) return;  // A truncated file ends within the block.
   spdlog::info("fault: corrupting byte {} of {} on {}", offset, name, node.GetName());
+  RecordFileDamage(node, name);
   drive.CorruptByte(name, offset);
 }
 
@@ -316,6 +322,7 @@ Task<> TruncateFile(FaultContext& context) {
     const uint64_t size_bytes = DrawTruncatedSize(random, file);
     spdlog::info("fault: truncating {} on {} to {} bytes", name, node.GetName(), size_bytes);
     if (name.starts_with("shard-")) context.truncated_file_sizes.emplace(name, file.GetSize());
+    RecordFileDamage(node, name);
     file.Truncate(size_bytes);
     context.has_truncated_file = true;
     if (IsImage(name) && node.IsRunning()) co_return;
@@ -339,7 +346,14 @@ Task<> RollBackLastWrites(FaultContext& context) {
   Node& witness = *co_await StopThirdNode(context, node);
   const DriveSnapshot snapshot = node.machine.GetDrive().TakeDurableSnapshot();
   const bool was_ready = node.is_ready;
-  co_await KillUnderLoad(context, node, witness);
+  if (context.snapshots != nullptr && context.random.DrawBool()) {
+    // The rollback may then remove only markers, of which no writer knows.
+    std::ignore = co_await context.snapshots->CreateSnapshot(1s);
+    KillNode(context, node);
+    KillNode(context, witness);
+  } else {
+    co_await KillUnderLoad(context, node, witness);
+  }
   if (context.random.DrawBool(0.3)) {
     KillNode(context, context.workload.GetWriterNode());
     context.workload.StartWriter();
@@ -456,6 +470,7 @@ Task<> CorruptLastBatch(FaultContext& context) {
       const uint64_t offset =
           index * kBlockBytes + context.random.DrawLogUniform(1, kBlockBytes) - 1;
       spdlog::info("fault: corrupting byte {} of the log on {}", offset, node.GetName());
+      RecordFileDamage(node, name);
       if (offset < log->GetSize()) drive.CorruptByte(name, offset);
     }
   }

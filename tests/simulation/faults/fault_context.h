@@ -7,6 +7,7 @@
 #include <string>
 
 #include "base/task_group.h"
+#include "simulation/harness/snapshot_workload.h"
 #include "simulation/harness/workload.h"
 
 namespace cleat {
@@ -78,6 +79,7 @@ class FaultContext {
   bool is_failing_reads = false;
   // On the fast clock of a machine that had them, those errors lasted for kDiskFailureTimeout.
   bool has_long_read_failure = false;
+  SnapshotWorkload* snapshots = nullptr;  // Null unless the seed takes snapshots.
   bool has_removed_node = false;
   Node* audited_node = nullptr;  // Set by a fault to request AuditImages, which resets it.
   // A restore of the metadata. RepairAll does not cancel it, because it must be finished.

@@ -21,6 +21,7 @@ std::span<const FaultType> ListFaultTypes() {
       {"cut_clients_from_primary", CutClientsFromPrimary, 0.25, 1.5},
       {"degrade_network", DegradeNetwork, 0.4, 1.5},
       {"disturb_method", DisturbMethod, 0.6, 3},
+      {"delay_opens", DelayOpens, 0.25, 1},
       {"scatter_writes", ScatterWrites, 0.5, 2},
       {"delay_copy", DelayCopy, 0.25, 1},
       {"fail_beside_lagging_replica", FailBesideLaggingReplica, 0.25, 1},

@@ -49,6 +49,8 @@ Task<> CutOffClients(FaultContext& context, Node& node, Duration duration);
 Task<> CutClientsFromPrimary(FaultContext& context);
 Task<> DegradeNetwork(FaultContext& context);
 Task<> DisturbMethod(FaultContext& context);
+// Starts writers whose opens or closes reach the leader late or twice. Some die during the open.
+Task<> DelayOpens(FaultContext& context);
 // Lets all, some or none of the primary's records reach each log, its own included.
 Task<> WithholdRecords(FaultContext& context, Node& primary, Duration duration);
 // Leaves each replica with another subset of a burst of writes, and then disables the primary.
@@ -141,5 +143,7 @@ Task<> ForceRecoveries(FaultContext& context);
 // Forces the recovery of the restored chunks that have lost only one member. The checks accept no
 // loss of a write to it.
 Task<Status> AbandonLostMembers(FaultContext& context, std::string volume_name);
+// Does the same whenever the status says that a merge lacks a witness beside a lost member (M5).
+Task<> AbandonLostWitnesses(FaultContext& context);
 
 }  // namespace cleat

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <array>
+#include <regex>
 #include <set>
 
 #include "base/test_hooks.h"
@@ -231,6 +232,20 @@ Task<Status> AbandonLostMembers(FaultContext& context, std::string volume_name) 
   if (volume_name == context.volume.name) ++context.volume.writer_count;  // It fences like one.
   context.volume.may_lose_snapshots |= volume_name == context.volume.name;
   co_return (co_await administrator.Call(kForceRecovery, request)).status();
+}
+
+Task<> AbandonLostWitnesses(FaultContext& context) {
+  const std::regex advice(
+      "may have lost acknowledged writes[^`]*`cleat volume force-recover (\\S+)");
+  while (true) {
+    co_await context.simulation.Sleep(5s);
+    const auto status = co_await context.cluster.GetAdministrator().Call(kGetClusterStatus, {});
+    const std::string text = status.ok() ? status->DebugString() : "";
+    if (std::smatch match; std::regex_search(text, match, advice)) {
+      CLEAT_COVER("operator_abandoned_witness");
+      std::ignore = co_await AbandonLostMembers(context, match[1]);
+    }
+  }
 }
 
 Task<> ForceRecoveries(FaultContext& context) {

@@ -77,6 +77,26 @@ Task<> DisturbMethod(FaultContext& context) {
   return context.ApplyMessageRule(rule, context.DrawDuration());
 }
 
+Task<> DelayOpens(FaultContext& context) {
+  Random& random = context.random;
+  const Duration duration = context.DrawDuration();
+  for (const uint8_t method_id : {kOpenVolume.id, kReportUse.id}) {
+    context.StartFault(context.ApplyMessageRule(
+        {.method_id = method_id,
+         .probability = random.DrawChoice({0.3, 1.0}),
+         .action = random.DrawChoice({FilterAction::kHold, FilterAction::kDeliverAndHold})},
+        duration));
+  }
+  context.workload.StartWriter();
+  if (random.DrawBool(0.3)) {
+    co_await context.simulation.Sleep(random.DrawLogUniformDuration({100us, 300ms}));
+    KillNode(context, context.workload.GetWriterNode());
+  } else {
+    co_await context.simulation.Sleep(duration / 2);
+  }
+  context.workload.StartWriter();
+}
+
 Task<> WithholdRecords(FaultContext& context, Node& primary, Duration duration) {
   Random& random = context.random;
   context.StartFault(context.ApplyMessageRule({kFetch.id, &primary}, duration));

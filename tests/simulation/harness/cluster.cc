@@ -233,6 +233,9 @@ void Cluster::ObserveReadiness(Node& node) {
 }
 
 void Cluster::ObserveRefusal(Node& node, const Status& refusal) {
+  if (node.disk_change == DiskChange::kNone && node.has_damaged_identity && node.has_damaged_log) {
+    node.disk_change = DiskChange::kReplaced;
+  }
   if (node.disk_change == DiskChange::kNone) {
     verdict_.ReportViolation("the node's own disk was refused: {}", refusal);
   } else if (node.disk_change == DiskChange::kReplaced && !node.replace_disk_call.IsRunning()) {

@@ -54,6 +54,9 @@ struct Node {
   SimulatedMachine& machine;
   std::string rack;
   DiskChange disk_change = DiskChange::kNone;
+  // With both, nothing shows that the directory is its own, so it may be refused.
+  bool has_damaged_identity = false;
+  bool has_damaged_log = false;
   Task<Result<Empty>> replace_disk_call;
   SimulatedProcess* process = nullptr;
   // These describe the current or last process.

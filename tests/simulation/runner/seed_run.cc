@@ -36,6 +36,7 @@ class SeedRun {
     clones_.reset();
     snapshot_operations_ = {};
     forced_recoveries_ = {};
+    witness_operator_ = {};
     faults_.reset();
     for (Node* node : cluster_.ListAllNodes()) node->machine.CrashProcesses();
   }
@@ -60,10 +61,11 @@ class SeedRun {
     if (clones_) clones_->Stop();
     snapshot_operations_ = {};
     if (plan_.has_unlimited_damage) return CheckRemainingData();
+    if (faults_->damaged_node != nullptr) witness_operator_ = AbandonLostWitnesses(*faults_);
     const bool has_restored = faults_->restore.IsRunning() || faults_->restore.IsDone();
     // A restored chunk waits for all its members.
     if (faults_->damaged_node == nullptr && !has_restored && !growth_.IsRunning() &&
-        random_.DrawBool() && !HasUnconfirmedCopy(cluster_)) {
+        random_.DrawBool()) {
       RestartServers();
       // M5. After crashes, a chunk needs either its writer or all three members.
       if (workload_->HasLostLastWriter()) {
@@ -132,6 +134,7 @@ class SeedRun {
       snapshot_operations_ = snapshots_.emplace(cluster_, *volume_).RunOperations([this] {
         if (random_.DrawBool()) workload_->StartBurst();
       });
+      faults_->snapshots = &*snapshots_;
     }
     if (plan_.makes_clones && !plan_.forces_recovery) {
       clone_operations_ = clones_.emplace(cluster_, *volume_, *snapshots_).RunOperations();
@@ -544,6 +547,7 @@ class SeedRun {
   Task<> clone_operations_;
   Task<> growth_;
   Task<> forced_recoveries_;
+  Task<> witness_operator_;
 };
 
 }  // namespace

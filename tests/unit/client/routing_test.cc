@@ -2,6 +2,7 @@
 
 #include "base/crc32c.h"
 #include "rpc/revocation_exchange.h"
+#include "rpc/routing_methods.h"
 #include "unit/client/fake_cluster.h"
 
 namespace cleat {
@@ -129,7 +130,7 @@ TEST_F(RoutingTest, BacksOffInLongOutage) {
   EXPECT_THAT(TakeReceivedIds(), testing::IsEmpty());
 }
 
-TEST_F(RoutingTest, IdleVolumeSchedulesOnlyTheRevocationPoll) {
+TEST_F(RoutingTest, IdleVolumeSchedulesOnlyTheRevocationPollAndTheReport) {
   AcceptWritesAtPrimary();
   // So that no timer of the write, such as its timeout, can coincide with a poll.
   simulation.RunFor(337ms);
@@ -138,7 +139,9 @@ TEST_F(RoutingTest, IdleVolumeSchedulesOnlyTheRevocationPoll) {
   route_requests.clear();
   TakeReceivedIds();
   while (simulation.RunNextEvent() && simulation.GetTime() < 60s) {
-    ASSERT_LT(simulation.GetTime() % kRevocationPollInterval, 20ms);
+    ASSERT_LT(std::min(simulation.GetTime() % kRevocationPollInterval,
+                       simulation.GetTime() % kWriterReportInterval),
+              20ms);
   }
   EXPECT_EQ(route_requests.size() + TakeReceivedIds().size(), 0);
 }

@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "controller/metadata/chunk_state.h"
+#include "controller/volumes/open_writers.h"
 #include "controller/volumes/volume_users.h"
+#include "simulation/harness/message_decoding.h"
 #include "unit/control/test_cluster.h"
 
 namespace cleat {
@@ -99,6 +102,49 @@ TEST(OpenWritersTest, ReportAddsAWriterOnlyIfNoneIsListed) {
   EXPECT_FALSE(UpdateOpenWriters(volume, report, {}));
   ASSERT_EQ(volume.open_writers_size(), 1);
   EXPECT_EQ(volume.open_writers(0).handle_id(), 1);
+}
+
+// K642. A leader of release 0.3.0 gave a late copy of an open another epoch.
+TEST(OpenWritersTest, CloseRemovesOnlyThePredecessorsOfItsOwnEpoch) {
+  proto::VolumeRecord volume;
+  proto::ReportUseRequest report;
+  report.mutable_user()->set_handle_id(3);
+  AddOpenWriter(volume, report.user(), 2, {}, /*is_opening=*/false);
+  report.mutable_user()->set_handle_id(1);
+  AddOpenWriter(volume, report.user(), 3, {}, /*is_opening=*/false);
+  report.set_writer_epoch(1);
+  report.set_has_fenced(true);
+  report.set_is_closed(true);
+  EXPECT_TRUE(UpdateOpenWriters(volume, report, {}));
+  ASSERT_EQ(volume.open_writers_size(), 1);
+  EXPECT_EQ(volume.open_writers(0).handle_id(), 3);
+  EXPECT_FALSE(UpdateOpenWriters(volume, report, {}));
+}
+
+// K647
+TEST_F(VolumeUseTest, WriterThatClosesAfterALeaderPauseIsClosed) {
+  GetLeader().process->Pause();
+  CloseVolume();
+  simulation_.GetNetwork().SetFilter([](const auto&, const auto&, const Message& message) {
+    return MatchMessage(message, kReportUse) ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  simulation_.RunFor(2 * VolumeUsers::kExpiry);
+  EXPECT_TRUE(DeleteVolume().ok());
+}
+
+// K750
+TEST_F(VolumeUseTest, OversizedOrRepeatedWitnessReportsAreRefused) {
+  proto::ReportUseRequest request;
+  request.set_volume_id(volume_->GetId().value);
+  request.set_is_closed(true);
+  request.add_witness_reports()->set_unanswered_writes(std::string(kMiB, 0));
+  EXPECT_EQ(Call(kReportUse, request).status().code(), StatusCode::kTooLarge);
+  request.mutable_witness_reports(0)->clear_unanswered_writes();
+  EXPECT_TRUE(Call(kReportUse, request).ok());
+  request.add_witness_reports();
+  EXPECT_EQ(Call(kReportUse, request).status().code(), StatusCode::kInvalidArgument);
+  request.mutable_witness_reports(1)->set_chunk_index(GetChunkCount(kMaxVolumeBytes));
+  EXPECT_EQ(Call(kReportUse, request).status().code(), StatusCode::kInvalidArgument);
 }
 
 TEST_F(VolumeUseTest, ForceDeletesOnlyTheVolumeWithTheGivenId) {

@@ -2,6 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "chunkserver/peer_messages.h"
+#include "rpc/routing_methods.h"
+#include "rpc/snapshot_methods.h"
+#include "simulation/harness/message_decoding.h"
 #include "unit/control/test_cluster.h"
 
 namespace cleat {
@@ -88,6 +92,49 @@ class WitnessTest : public ClusterTest {
     AddUnusableSpareNode();
     RemovePrimary();
     simulation_.RunFor(2s);
+  }
+
+  void ForceRecovery() {
+    proto::ForceRecoveryRequest request;
+    request.set_name("v");
+    request.set_volume_id(Call(kForceRecovery, request)->volume_id());
+    request.add_chunk_indexes(0);
+    ASSERT_TRUE(Call(kForceRecovery, request).ok());
+  }
+
+  // Returns the new writer's request for its writer epoch.
+  proto::OpenVolumeRequest StartWriterAndCaptureOpen() {
+    proto::OpenVolumeRequest request;
+    simulation_.GetNetwork().SetFilter([&](const auto&, const auto&, const Message& message) {
+      const auto open = MatchMessage(message, kOpenVolume);
+      if (open && open->body.as_writer()) request = open->body;
+      return FilterAction::kDeliver;
+    });
+    StartWriter();
+    simulation_.GetNetwork().SetFilter(nullptr);
+    return request;
+  }
+
+  // Leaves the cut on the primary and the backup only. Returns the backup's disk from before that.
+  DriveSnapshot CreateSnapshotWithoutLaggingNode() {
+    WriteWithoutLaggingNode();
+    simulation_.RunFor(2s);
+    DriveSnapshot disk = backup_->machine->GetDrive().TakeSnapshot();
+    proto::CreateSnapshotRequest request;
+    request.set_volume_name("v");
+    request.set_volume_id((*writer_)->GetId().value);
+    request.set_name("s");
+    request.set_identity(1);
+    EXPECT_TRUE(Call(kCreateSnapshot, request).ok());
+    return disk;
+  }
+
+  void ExpectSnapshotWithoutLaterWrite() {
+    ExpectWaitForPrimary();
+    ASSERT_TRUE(WriteText("end").ok());
+    volume_ = *simulation_.RunUntilDone(client_->OpenVolume("v@s", AccessMode::kReader));
+    const Result<Buffer> data = simulation_.RunUntilDone(volume_->Read({0, 3}, 15s));
+    EXPECT_TRUE(data.ok() && data->view() == "new");
   }
 
   void ExpectWaitForPrimary() {
@@ -276,13 +323,193 @@ TEST_F(WitnessTest, ProvenLossNeedsAForcedRecovery) {
   RemovePrimary();
   EXPECT_EQ(ReadText(60s), std::nullopt);
   EXPECT_THAT(GetStatusText(), HasSubstr("`cleat volume force-recover v --accept-data-loss`"));
-  proto::ForceRecoveryRequest request;
-  request.set_name("v");
-  request.set_volume_id(Call(kForceRecovery, request)->volume_id());
-  request.add_chunk_indexes(0);
-  ASSERT_TRUE(Call(kForceRecovery, request).ok());
+  ForceRecovery();
   EXPECT_EQ(ReadText(), "old");
   EXPECT_EQ(WriteText("end").code(), StatusCode::kFenced);
+}
+
+// K641
+TEST_F(WitnessTest, DamagedHolderNeedsAForcedRecovery) {
+  RestartWithoutPrimary(WriteWithoutLaggingNode());
+  writer_machine_->LosePower();
+  primary_->machine->GetDrive().CorruptByte("identity", 20);
+  StartNode(*primary_);
+  EXPECT_EQ(ReadText(60s), std::nullopt);
+  EXPECT_THAT(GetStatusText(), HasSubstr("`cleat volume force-recover v"));
+  ForceRecovery();
+  EXPECT_EQ(ReadText(), "old");
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
+TEST_F(WitnessTest, DamagedHolderNeedsNoCommandBesideAWitness) {
+  WriteWithoutLaggingNode();
+  RestartWithoutPrimary();
+  primary_->machine->GetDrive().CorruptByte("identity", 20);
+  StartNode(*primary_);
+  EXPECT_EQ(ReadText(), "new");
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
+// K642
+TEST_F(WitnessTest, LateOpenOfAFencedWriterDoesNotHideItsSuccessor) {
+  const proto::OpenVolumeRequest request = StartWriterAndCaptureOpen();
+  const WriterEpoch writer_epoch = (*writer_)->GetWriterEpoch();
+  StartWriter();
+  EXPECT_EQ(Call(kOpenVolume, request)->writer_epoch(), writer_epoch);
+  RestartWithoutPrimary(WriteWithoutLaggingNode());
+  ExpectWaitForPrimary();
+}
+
+// K643
+TEST_F(WitnessTest, LeaderRevealsRollbackOfASnapshot) {
+  RestartWithoutPrimary(CreateSnapshotWithoutLaggingNode());
+  ExpectSnapshotWithoutLaterWrite();
+}
+
+TEST_F(WitnessTest, LaterLeaderRevealsRollbackOfASnapshot) {
+  const DriveSnapshot rolled_back = CreateSnapshotWithoutLaggingNode();
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  simulation_.RunFor(1s);
+  RestartControllers();
+  RestartWithoutPrimary(rolled_back);
+  ExpectSnapshotWithoutLaterWrite();
+}
+
+TEST_F(WitnessTest, SnapshotNeedsNoThirdMember) {
+  CreateSnapshotWithoutLaggingNode();
+  RestartWithoutPrimary();
+  EXPECT_EQ(ReadText(), "new");
+}
+
+// K647
+TEST_F(WitnessTest, LateOpenOfAClosedWriterIsNotAwaited) {
+  const proto::OpenVolumeRequest request = StartWriterAndCaptureOpen();
+  WriteWithoutLaggingNode();
+  writer_->reset();
+  simulation_.RunFor(1s);
+  ASSERT_TRUE(Call(kOpenVolume, request).ok());
+  RestartWithoutPrimary();
+  EXPECT_EQ(ReadText(7s), "new");
+}
+
+TEST_F(WitnessTest, InterruptedOpenIsNotAwaitedAndStartsAgain) {
+  WriteWithoutLaggingNode();
+  writer_->reset();
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  SimulatedProcess& process = simulation_.AddMachine("opener").StartProcess();
+  auto& client = process.Emplace<Client>(process.GetRuntime(), controller_addresses_);
+  auto open = client.OpenVolume("v", AccessMode::kWriter, 60s);
+  simulation_.RunFor(1s);
+  process.Pause();
+  const WriterEpoch aborted_epoch = DescribeVolume().volume().writer_epoch();
+  RestartWithoutPrimary();
+  EXPECT_EQ(ReadText(7s), "new");
+  process.Resume();
+  EXPECT_GT((*simulation_.RunUntilDone(std::move(open)))->GetWriterEpoch(), aborted_epoch);
+}
+
+TEST_F(WitnessTest, FencedWriterIsNotListedAgain) {
+  SimulatedMachine& fenced_machine = *writer_machine_;
+  StartWriter();
+  WriteWithoutLaggingNode();
+  writer_->reset();
+  simulation_.RunFor(kUseReportInterval + 2s);
+  fenced_machine.LosePower();
+  RestartWithoutPrimary();
+  EXPECT_EQ(ReadText(5s), "new");
+}
+
+// K648
+TEST_F(WitnessTest, ChunkIsNotHealthyBeforeAMemberIsConfirmed) {
+  backup_->machine->LosePower();
+  simulation_.GetNetwork().SetFilter([](const auto&, const auto&, const Message& message) {
+    if (MatchMessage(message, kProbe)) {
+      std::string header(message.header.view());
+      std::fill(header.end() - sizeof(RejoinTarget), header.end(), '\0');
+      const_cast<Message&>(message).header = Buffer::CopyFrom(header);
+    }
+    return FilterAction::kDeliver;
+  });
+  StartNode(*backup_);
+  simulation_.RunFor(10s);
+  EXPECT_FALSE(GetClusterStatus().healthy());
+  simulation_.GetNetwork().SetFilter(nullptr);
+  EXPECT_TRUE(WaitUntilHealthy(5s));
+}
+
+TEST_F(WitnessTest, HealthyCopyIsNoCopyAfterACrash) {
+  SimulatedDrive& drive = backup_->machine->GetDrive();
+  backup_->machine->LosePower();
+  drive.RestoreCopy(drive.TakeSnapshot());
+  simulation_.RunFor(5s);
+  StartNode(*backup_);
+  while (!GetClusterStatus().healthy()) simulation_.RunFor(1ms);
+  RestartWithoutPrimary();
+  EXPECT_EQ(ReadText(), "old");
+}
+
+// K649
+TEST_F(WitnessTest, WaitingMergeKeepsItsEpochAndSendsNoSeals) {
+  WriteWithoutLaggingNode();
+  writer_machine_->LosePower();
+  RestartWithoutPrimary();
+  simulation_.RunFor(10s);
+  const std::vector<uint64_t> epochs = ListEpochs();
+  int seal_count = 0;
+  simulation_.GetNetwork().SetFilter([&](const auto&, const auto&, const Message& message) {
+    if (MatchMessage(message, kSeal)) ++seal_count;
+    return FilterAction::kDeliver;
+  });
+  simulation_.RunFor(60s);
+  simulation_.GetNetwork().SetFilter(nullptr);
+  EXPECT_EQ(seal_count, 0);
+  EXPECT_EQ(ListEpochs(), epochs);
+  StartNode(*primary_);
+  EXPECT_EQ(ReadText(3s), "new");
+}
+
+TEST_F(WitnessTest, MemberThatReachesTheThirdOneTakesTheMerge) {
+  WriteWithoutLaggingNode();
+  writer_machine_->LosePower();
+  RestartWithoutPrimary();
+  simulation_.RunFor(10s);
+  CutLink(GetPrimary().name, primary_->name);
+  StartNode(*primary_);
+  EXPECT_EQ(ReadText(7s), "new");
+}
+
+// K650
+TEST_F(WitnessTest, IdleWriterAnswersWithinTheBoundOfAnyLease) {
+  WriteWithoutLaggingNode();
+  RestartWithoutPrimary();
+  EXPECT_EQ(ReadText(5s), "new");
+}
+
+// K651, which tests/simulation/open_bugs.txt runs as an expected failure.
+TEST_F(WitnessTest, DISABLED_DeadWriterDelaysNoFailover) {
+  WriteWithoutLaggingNode();
+  writer_machine_->LosePower();
+  RestartWithoutPrimary();
+  EXPECT_EQ(ReadText(), "new") << "the merge waited for the third member";
+}
+
+// K652
+TEST_F(WitnessTest, EarlierCopyWithADamagedIdentityIsRefused) {
+  SimulatedDrive& drive = backup_->machine->GetDrive();
+  const DriveSnapshot earlier_copy = drive.TakeSnapshot();
+  ASSERT_TRUE(WriteText("new").ok());
+  simulation_.RunFor(5s);
+  backup_->machine->LosePower();
+  const DriveSnapshot disk = drive.TakeSnapshot();
+  drive.RestoreCopy(earlier_copy);
+  drive.CorruptByte("identity", 20);
+  StartNode(*backup_);
+  simulation_.RunFor(20s);
+  EXPECT_THAT(GetStatusText(), HasSubstr("cleat node replace-disk " + backup_->name));
+  backup_->machine->LosePower();
+  drive.RestoreSnapshot(disk);
+  StartNode(*backup_);
+  EXPECT_TRUE(WaitUntilHealthy());
 }
 
 }  // namespace

@@ -124,7 +124,7 @@ TEST_F(WitnessUpgradeTest, CopyVotesOnceItHasCaughtUp) {
   EXPECT_TRUE(EachChunkContains("new"));
 }
 
-TEST_F(WitnessUpgradeTest, RemovalEndsTheWaitOfACopy) {
+TEST_F(WitnessUpgradeTest, OnlyAForcedRecoveryEndsTheWaitOfACopy) {
   WriteAndCrash();
   StartBackupOnCopy(backup_->machine->GetDrive().TakeSnapshot());
   StartNode(*lagging_);
@@ -132,6 +132,12 @@ TEST_F(WitnessUpgradeTest, RemovalEndsTheWaitOfACopy) {
   proto::RemoveNodeRequest removal;
   removal.set_name(primary_->name);
   ASSERT_TRUE(Call(kRemoveNode, removal).ok());
+  EXPECT_FALSE(IsReadable());
+  proto::ForceRecoveryRequest recovery;
+  recovery.set_name("v");
+  recovery.set_volume_id(Call(kForceRecovery, recovery)->volume_id());
+  recovery.add_chunk_indexes(0);
+  ASSERT_TRUE(Call(kForceRecovery, recovery).ok());
   EXPECT_TRUE(EachChunkContains("new"));
 }
 

@@ -1,0 +1,14 @@
+# K649: waiting merges saturated their shard
+
+**Found by** an independent test of storms (model-run).
+
+**How it showed.** Beside 61,440 chunks that waited for a witness, a volume with a running writer stalled for up to 39 s.
+
+**Cause.** Each waiting chunk had three timers of 10 ms: for the seal of the dead member, for the witness, and for the primary's poll. It also gave up its epoch every few seconds, which cost a transaction.
+
+**Fix.** The wait wakes on a reply or a report. Seals of a member that answers no ping wait for one call that all chunks share, and other retries back off to 1 s. The primary polls every 200 ms, and keeps its epoch
+while the member is silent. New epochs had also let the other member try, so the leader now asks for a handover if only that one reaches the third.
+
+**Cost.** A waiting chunk still has that poll, and an entry in each heartbeat.
+
+**Tests.** `WitnessTest.WaitingMergeKeepsItsEpochAndSendsNoSeals` and `MemberThatReachesTheThirdOneTakesTheMerge`, and `test_waiting_merges_starve_other_volume` with real processes.

@@ -1,0 +1,26 @@
+# K651: a merge without any witness waits for an operator (open)
+
+**Found by** a model-run audit. It is the price of K2's fix, and breaks the stall bound.
+
+**How it shows.** Member A is down, B has crashed and restarted, C is behind, and the writer died with the volume open. The chunk waits until A returns, or an operator gives it up.
+
+**Why no rule ends it.** Start from any state in which C is unreachable, and take two histories.
+
+1. The writer sends a write. A and B log it, and the writer gets its acknowledgment. Before any further message, A, B and the writer lose power. B's disk returns to its state before the write.
+2. The same machines lose power just before that write.
+
+Then B and C start. Their disks, etcd and the controllers' memory are the same in both histories, and A and the writer are silent in both. So any rule acts alike in both. Each has at most one destroyed
+copy, so the guarantees cover both. A rule that serves within a bound returns old data in the first. A rule that is right in the first waits in the second. No timeout, mark on B's disk or
+checksum helps, since the rollback restores all of B's bytes.
+
+The histories differ for the survivors only if the acknowledgment first waits for a third place: C, or etcd. Then a write would wait for the slowest member, and while one is down, for an etcd transaction,
+and it could not complete without a leader. Recording only "this chunk is being written" does not suffice: under load it is true in both histories. That trades the brief's quorum
+commit for this wait, and was not built. A right answer outranks the bound, so the wait stays.
+
+If A is damaged instead, the first history has two destroyed copies, which the guarantees do not cover. The chunk waits there too, by choice ([K641](k641-damaged-holder-ends-the-wait.md)).
+
+**What was narrowed.** The wait needs all of these: only two members answer; one is unconfirmed; neither is the last primary's process; and a writer whose open completed has neither reported nor closed. K647 to K650 removed
+waits outside these conditions. Evidence is also missing after a restore until a writer has written, and beside a known copy (`src/replication/README.md`).
+
+**Tests.** `WitnessTest.DISABLED_DeadWriterDelaysNoFailover` is the second history, and is expected to fail. `FencedWriterIsNoWitnessForItsDeadSuccessor` and `NewWriterIsNoWitnessForItsDeadPredecessor` are
+the first. The model's `MERGE_WITHOUT_WITNESS` shows the loss.
