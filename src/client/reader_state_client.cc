@@ -10,10 +10,11 @@ Task<Result<Response>> ReaderStateClient::CallLeader(Method<Request, Response> m
                                                      Request request) {
   request.set_volume_id(volume_id_);
   request.set_cluster_id(cluster_id_);
-  const RouteSource& controllers = cluster_.GetRouteSource();
+  RouteSource& controllers = cluster_.GetRouteSource();
   for (size_t index = leader_index_, attempt = 1;; ++attempt) {
     auto response = co_await cluster_.GetRpc().Call(controllers.GetChannel(index), method,
                                                     {request}, kUnusableServerTimeout);
+    controllers.GetRelaySelector().HandleCallStatus(response.status());
     if (response.ok()) {
       leader_index_ = index;
       co_return std::move(response->body);

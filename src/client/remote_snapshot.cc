@@ -4,6 +4,11 @@
 #include "client/awaited_call.h"
 
 namespace cleat {
+namespace {
+
+constexpr uint64_t kHoleUnitBytes = 2 * kMiB;
+
+}  // namespace
 
 RemoteSnapshot::RemoteSnapshot(ClusterConnections& cluster, const proto::VolumeRoutes& routes,
                                proto::ReportUseRequest identity)
@@ -28,10 +33,21 @@ Task<Status> RemoteSnapshot::ConfirmNotDeleted(Duration timeout) {
 
 Task<Result<LeadingRun>> RemoteSnapshot::FindLeadingRun(ByteRange range) {
   CLEAT_CO_ASSIGN_OR_RETURN(const ChangeList changes, co_await ListChangesIn(range, 0));
-  const auto data = std::ranges::find_if(changes.ranges, &ChangedRange::has_data);
-  const uint64_t hole_end = data == changes.ranges.end() ? changes.next_offset : data->range.offset;
-  if (hole_end > range.offset) co_return LeadingRun{hole_end - range.offset, /*is_hole=*/true};
-  co_return LeadingRun{data->range.length, /*is_hole=*/false};
+  // In the units of a volume's holes, or a sparse snapshot would take a request for each page.
+  const ByteRange listed_range = ByteRange::FromBounds(range.offset, changes.next_offset);
+  uint64_t data_end = range.offset;
+  for (const ChangedRange& change : changes.ranges) {
+    if (!change.has_data) continue;
+    const ByteRange units = ByteRange::FromBounds(AlignDown(change.range.offset, kHoleUnitBytes),
+                                                  AlignUp(change.range.end(), kHoleUnitBytes));
+    if (units.offset > data_end && data_end == range.offset) {
+      co_return LeadingRun{units.offset - range.offset, /*is_hole=*/true};
+    }
+    if (units.offset > data_end) break;
+    data_end = std::min(units.end(), listed_range.end());
+  }
+  if (data_end == range.offset) co_return LeadingRun{listed_range.length, /*is_hole=*/true};
+  co_return LeadingRun{data_end - range.offset, /*is_hole=*/false};
 }
 
 Task<Result<ChangeList>> RemoteSnapshot::ListChanges(SnapshotId base_id, uint64_t base_size_bytes,

@@ -117,8 +117,9 @@ Task<Errno> FileEditor::RunDataChange(InodeNumber number, DataChange change,
   co_return co_await result;
 }
 
-Task<Errno> FileEditor::RunAllocatingChange(InodeNumber number, DataChange change,
-                                            ByteRange checked_range) {
+Task<Errno> FileEditor::RunAllocatingChange(InodeNumber number, DataChange change, ByteRange range,
+                                            bool needs_cluster_space) {
+  const ByteRange checked_range = needs_cluster_space ? range : ByteRange();
   bool has_run = false;
   const DataChange attempt = [&] {
     has_run = true;
@@ -128,21 +129,41 @@ Task<Errno> FileEditor::RunAllocatingChange(InodeNumber number, DataChange chang
   if (error != ENOSPC || !has_run) co_return error;
   co_await RefreshVolumeSize(volume_,
                              kNoTimeout);  // ENOSPC stops a database, and waiting does not.
-  inodes_.DeleteInodesKeptForReaders();
   holes_.UnmapAllHoles();
-  while (true) {
-    const bool is_last_attempt = !allocator_.IsReclaiming();
-    const Task<> reclaimed = is_last_attempt ? Task<>() : allocator_.WaitForAnyReclamation();
+  for (bool has_deleted_orphans = false;;) {
+    const bool is_reclaiming = allocator_.IsReclaiming();
+    const Task<> reclaimed = is_reclaiming ? allocator_.WaitForAnyReclamation() : Task<>();
     has_run = false;
     error = co_await RunDataChange(number, attempt, checked_range);
-    if (error != ENOSPC || !has_run || is_last_attempt) co_return error;
-    co_await reclaimed;
+    if (error != ENOSPC || !has_run) co_return error;
+    if (is_reclaiming) {
+      co_await reclaimed;
+    } else if (!std::exchange(has_deleted_orphans, true) && MayFitWithoutOrphans(number, range)) {
+      inodes_.DeleteInodesKeptForReaders();
+    } else {
+      co_return ENOSPC;
+    }
   }
+}
+
+bool FileEditor::MayFitWithoutOrphans(InodeNumber number, ByteRange range) const {
+  uint64_t usable_bytes = allocator_.GetFreeBytes();
+  for (const auto& [other_number, inode] : metadata_.GetInodes()) {
+    if (other_number == number) {
+      for (const Extent& extent : inode.extents.FindExtents(range)) {
+        usable_bytes += extent.volume_range.length;
+      }
+    } else if (metadata_.IsOrphan(other_number)) {
+      usable_bytes += inode.extents.GetMappedBytes();
+    }
+  }
+  return range.length <= usable_bytes;
 }
 
 Task<Errno> FileEditor::Write(InodeNumber number, uint64_t offset, Buffer data, bool is_serial) {
   co_return co_await RunAllocatingChange(
-      number, [&] { return StartWrite(number, offset, data, is_serial); }, {offset, data.size()});
+      number, [&] { return StartWrite(number, offset, data, is_serial); }, {offset, data.size()},
+      /*needs_cluster_space=*/true);
 }
 
 Task<bool> FileEditor::LacksClusterSpace(InodeNumber number, ByteRange range) {
@@ -256,7 +277,9 @@ void FileEditor::CommitAttributes(Transaction& transaction, InodeNumber number,
 }
 
 Task<Errno> FileEditor::Allocate(InodeNumber number, ByteRange range, bool keep_size) {
-  return RunAllocatingChange(number, [=, this] { return StartAllocate(number, range, keep_size); });
+  return RunAllocatingChange(
+      number, [=, this] { return StartAllocate(number, range, keep_size); }, range,
+      /*needs_cluster_space=*/false);
 }
 
 Task<Errno> FileEditor::StartAllocate(InodeNumber number, ByteRange range, bool keep_size) {

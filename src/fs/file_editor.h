@@ -44,8 +44,11 @@ class FileEditor {
   // instead if a write of `checked_range` lacks space in the cluster.
   Task<Errno> RunDataChange(InodeNumber number, DataChange change, ByteRange checked_range = {});
   // As RunDataChange. If `change` returns ENOSPC, looks for more space and runs it again.
-  Task<Errno> RunAllocatingChange(InodeNumber number, DataChange change,
-                                  ByteRange checked_range = {});
+  // The files that are kept for readers are the last resort.
+  Task<Errno> RunAllocatingChange(InodeNumber number, DataChange change, ByteRange range,
+                                  bool needs_cluster_space);
+  // Whether the holes in `range` could be mapped if every other file without a name were deleted.
+  bool MayFitWithoutOrphans(InodeNumber number, ByteRange range) const;
   // Whether a write of `range` would go to a chunk that is known to be full.
   Task<bool> LacksClusterSpace(InodeNumber number, ByteRange range);
   Task<Errno> StartWrite(InodeNumber number, uint64_t offset, const Buffer& data, bool is_serial);

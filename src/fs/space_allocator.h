@@ -28,6 +28,7 @@ class SpaceAllocator {
   void StartReclamation(std::vector<Extent> extents) {
     reclamations_.Add(ReclaimExtents(std::move(extents)));
   }
+  uint64_t GetFreeBytes() const { return free_space_.GetFreeBytes(); }
   bool IsReclaiming() const { return reclamation_count_ > 0; }
   Task<> WaitForAnyReclamation() { return reclaimed_.Wait(); }
 

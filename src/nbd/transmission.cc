@@ -224,12 +224,20 @@ void Transmission::SendReply(Reply reply, size_t queue_index) {
 bool Transmission::HasReplies() const { return !std::ranges::all_of(replies_, std::ranges::empty); }
 
 std::vector<Transmission::Reply> Transmission::TakeReplyBatch() {
-  std::vector<Reply> batch;
-  size_t data_bytes = 0;
-  for (std::deque<Reply>& queue : replies_) {
-    for (; !queue.empty() && data_bytes < kSocketSliceBytes; queue.pop_front()) {
-      data_bytes += batch.emplace_back(std::move(queue.front())).data.size();
-    }
+  auto& [empty_replies, small_replies, bulk_replies] = replies_;
+  std::vector<Reply> batch(std::move_iterator(empty_replies.begin()),
+                           std::move_iterator(empty_replies.end()));
+  empty_replies.clear();
+  for (size_t data_bytes = 0; data_bytes < kSocketSliceBytes && HasReplies();) {
+    // Small replies pass a bulk one by at most its own size.
+    const bool is_bulk =
+        !bulk_replies.empty() &&
+        (small_replies.empty() || passing_bytes_ >= bulk_replies.front().data.size());
+    std::deque<Reply>& queue = is_bulk ? bulk_replies : small_replies;
+    const size_t reply_bytes = batch.emplace_back(std::move(queue.front())).data.size();
+    queue.pop_front();
+    data_bytes += reply_bytes;
+    passing_bytes_ = is_bulk || bulk_replies.empty() ? 0 : passing_bytes_ + reply_bytes;
   }
   return batch;
 }

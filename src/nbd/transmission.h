@@ -15,8 +15,8 @@
 namespace cleat::nbd {
 
 // The transmission phase of one connection: issues requests in order of arrival and answers them
-// in order of completion, except that a reply passes the queued replies of a larger class. Loop
-// thread only.
+// in order of completion, except that a reply passes the queued replies of a larger class, within a
+// bound if it has data. Loop thread only.
 class Transmission {
  public:
   // Memory for requests from their arrival until their reply is sent. At this limit the connection
@@ -72,7 +72,8 @@ class Transmission {
   Semaphore bulk_read_memory_{kMaxBulkReadBytes};
   std::array<size_t, 2> write_counts_{};  // Of those in progress, without and with the FUA flag.
   std::array<std::deque<Reply>, 3> replies_;  // Without data, with small data, and with bulk data.
-  size_t queued_prefix_bytes_ = 0;            // The next reply omits them.
+  size_t passing_bytes_ = 0;        // Small data that has been sent ahead of the first bulk reply.
+  size_t queued_prefix_bytes_ = 0;  // The next reply omits them.
   Status send_status_;
   Task<> sender_;
   ConnectionOrder::Connection connection_{stream_, sender_};

@@ -1,10 +1,12 @@
 #include "chunkserver/shard/request_relay.h"
 
 #include "base/test_hooks.h"
+#include "replication/snapshot_table.h"
 
 namespace cleat {
 
 Status RequestRelay::TranslateError(const Status& status) {
+  if (ParseStaleSnapshotError(status)) return status;  // It tells the writer the new ID (X5).
   switch (status.code()) {
     case StatusCode::kFenced:
     case StatusCode::kAlreadyExists:

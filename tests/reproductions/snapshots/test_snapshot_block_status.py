@@ -29,3 +29,19 @@ def test_sparse_snapshot_converts_as_fast_as_volume():
     volume_s, snapshot_s = measure_conversion("db"), measure_conversion("db@monday")
     check_outcome(snapshot_s < 5 * volume_s + 2, f"""expected the snapshot to take at most 5 times
                   as long as the volume, plus 2 s; got {snapshot_s:.1f} s and {volume_s:.1f} s""")
+
+
+def test_snapshot_has_block_status_of_its_volume():
+    """K759: trigger: the written ranges cover parts of units of 2 MiB. Control: whole units."""
+    cluster = start_cluster("--controllers", "1", "--log-size", "64MiB")
+    cluster.create_volume()
+    volume = Volume(is_writer=True)
+    for offset in (0, 2 * MIB, 8 * MIB, 30 * MIB, 32 * MIB, 9000 * MIB):
+        volume.write_checked(offset + (0 if IS_CONTROL else MIB + 100),
+                             b"x" * (2 * MIB if IS_CONTROL else 8 * KIB))
+    cluster.run("snapshot", "create", "db", "monday")
+    volume_map, snapshot_map = (
+        run_program("nbdinfo", "--map", export_volume(cluster, name, "--read-only")).stdout
+        for name in ("db", "db@monday"))
+    assert volume_map.count("data") == 4, volume_map
+    check_outcome(snapshot_map == volume_map, f"expected {volume_map}; got {snapshot_map}")
