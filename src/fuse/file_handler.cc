@@ -38,7 +38,8 @@ void FileHandler::PrepareOpenFile(InodeNumber number, fuse_file_info& file) {
   if (mode != PassthroughMode::kNone) passthrough_inodes_.insert(number);
   file.direct_io = (file.flags & O_DIRECT) == 0 || mode != PassthroughMode::kNone ||
                    (context_.writer != nullptr && context_.checker.SupportsIoUring(file.flags));
-  open_files_[file.fh] = {number, file.flags, file.direct_io != 0, mode};
+  open_files_[file.fh] = {number, file.flags, file.direct_io != 0, mode,
+                          context_.writer == nullptr};
   if (file.direct_io) context_.checker.RecordDirectIoOpen(file.fh, mode == PassthroughMode::kFull);
   if (context_.writer == nullptr) {
     context_.size_notifier.RecordOpen(number);

@@ -3,6 +3,7 @@
 #include <cstdio>
 
 #include "fs/stat.h"
+#include "fuse/attribute_reload.h"
 #include "fuse/set_id_bits.h"
 
 namespace cleat::cleatfs {
@@ -13,9 +14,26 @@ namespace {
 constexpr Duration kKernelTimeoutMargin = 50ms;
 // A reply may be sent this long after its timeout was computed.
 constexpr Duration kMaxReplyDelay = 10ms;
+constexpr Duration kReloadDirectoryTimeout = 24h;
 
 double ConvertToFuseTimeout(Duration timeout) {
   return std::chrono::duration<double>(timeout).count();
+}
+
+// Other users cannot enter it, and so cannot lock it.
+struct stat MakeReloadDirectoryStat() {
+  return {
+      .st_ino = kReloadDirectory, .st_nlink = 2, .st_mode = S_IFDIR | S_IXUSR, .st_uid = geteuid()};
+}
+
+Errno ReplyWithReloadDirectory(fuse_req_t request) {
+  const double timeout = ConvertToFuseTimeout(kReloadDirectoryTimeout);
+  const fuse_entry_param reply{.ino = kReloadDirectory,
+                               .attr = MakeReloadDirectoryStat(),
+                               .attr_timeout = timeout,
+                               .entry_timeout = timeout};
+  fuse_reply_entry(request, &reply);
+  return kReplied;
 }
 
 }  // namespace
@@ -61,6 +79,15 @@ Errno InodeHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
 }
 
 Task<Errno> InodeHandler::LookUp(fuse_req_t request, EntryName entry) {
+  if (context_.writer == nullptr && entry.directory == kRootInode &&
+      entry.name.size() == kReloadDirectoryNameBytes &&
+      entry.name.find_first_not_of('_') == std::string::npos) {
+    co_return ReplyWithReloadDirectory(request);
+  }
+  if (entry.directory == kReloadDirectory) {
+    if (FindEntry(request, entry) == 0) co_return ENOENT;
+    entry.directory = kRootInode;
+  }
   if (entry.name.size() > kMaxNameBytes && FindEntry(request, entry) == 0) co_return ENAMETOOLONG;
   if (const Errno error = co_await context_.Refresh(request)) co_return error;
   // The caller may hold a lock of the directory that a reload needs, so this must not wait for one.
@@ -71,6 +98,11 @@ Task<Errno> InodeHandler::LookUp(fuse_req_t request, EntryName entry) {
 
 // The request has a handle for SEEK_END and for a read, but not for fstat(2).
 Task<Errno> InodeHandler::GetAttributes(fuse_req_t request, InodeNumber number, bool has_handle) {
+  if (number == kReloadDirectory) {
+    const struct stat attributes = MakeReloadDirectoryStat();
+    fuse_reply_attr(request, &attributes, ConvertToFuseTimeout(kReloadDirectoryTimeout));
+    co_return kReplied;
+  }
   if (const Errno error = co_await context_.RefreshInode(request, number)) co_return error;
   if (const Errno error = co_await context_.size_notifier.PrepareAttributeReply(
           number, GetThreadId(request), has_handle)) {

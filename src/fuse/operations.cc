@@ -78,6 +78,17 @@ void Dispatch(fuse_req_t request, Arguments&&... arguments) {
   dispatcher.RunHandler(Method, request, std::forward<Arguments>(arguments)...);
 }
 
+// For a change of the data or size of the file `inode`.
+template <auto Method, typename... Arguments>
+void DispatchFileChange(fuse_req_t request, InodeNumber inode, bool is_write,
+                        Arguments&&... arguments) {
+  if (GetDispatcher(request).GetContext().writer == nullptr) {
+    Dispatch<&WriteHandler::RefuseChange, Access::kRead>(request, inode, is_write);
+  } else {
+    Dispatch<Method, Access::kWrite>(request, std::forward<Arguments>(arguments)...);
+  }
+}
+
 void AddReadOperations(fuse_lowlevel_ops& operations) {
   using enum Access;
   operations.lookup = [](fuse_req_t request, fuse_ino_t parent, const char* name) {
@@ -178,26 +189,32 @@ void AddNameOperations(fuse_lowlevel_ops& operations) {
 }
 
 void AddDataOperations(fuse_lowlevel_ops& operations) {
-  using enum Access;
   operations.setattr = [](fuse_req_t request, fuse_ino_t inode, struct stat* values, int fields,
                           fuse_file_info*) {
-    Dispatch<&InodeHandler::ChangeAttributes, kWrite>(request, inode,
-                                                      ConvertToChanges(*values, fields));
+    const AttributeChanges changes = ConvertToChanges(*values, fields);
+    if (changes.size_bytes) {
+      DispatchFileChange<&InodeHandler::ChangeAttributes>(request, inode, /*is_write=*/false, inode,
+                                                          changes);
+    } else {
+      Dispatch<&InodeHandler::ChangeAttributes, Access::kWrite>(request, inode, changes);
+    }
   };
   operations.write = [](fuse_req_t request, fuse_ino_t inode, const char* data, size_t size,
                         off_t offset, fuse_file_info* file) {
-    Dispatch<&WriteHandler::Write, kWrite>(request, inode, offset, Buffer::CopyFrom({data, size}),
-                                           *file);
+    DispatchFileChange<&WriteHandler::Write>(request, inode, /*is_write=*/true, inode, offset,
+                                             Buffer::CopyFrom({data, size}), *file);
   };
   operations.copy_file_range = [](fuse_req_t request, fuse_ino_t source, off_t source_offset,
                                   fuse_file_info*, fuse_ino_t target, off_t target_offset,
                                   fuse_file_info* target_file, size_t length, int) {
-    Dispatch<&WriteHandler::CopyRange, kWrite>(request, source, MakeRange(source_offset, length),
-                                               target, target_offset, target_file->fh);
+    DispatchFileChange<&WriteHandler::CopyRange>(request, target, /*is_write=*/false, source,
+                                                 MakeRange(source_offset, length), target,
+                                                 target_offset, target_file->fh);
   };
   operations.fallocate = [](fuse_req_t request, fuse_ino_t inode, int mode, off_t offset,
                             off_t length, fuse_file_info*) {
-    Dispatch<&WriteHandler::Allocate, kWrite>(request, inode, mode, MakeRange(offset, length));
+    DispatchFileChange<&WriteHandler::Allocate>(request, inode, /*is_write=*/false, inode, mode,
+                                                MakeRange(offset, length));
   };
 }
 
@@ -257,8 +274,8 @@ fuse_lowlevel_ops MakeBackingFileOperations() {
     const InodeNumber number =
         GetDispatcher(request).GetHandler<FileHandler>().GetBackingFile().FindInode(file->fh);
     file->flags |= O_DSYNC;  // The request does not show whether fcntl(2) has set O_DIRECT.
-    Dispatch<&WriteHandler::Write, Access::kWrite>(request, number, offset,
-                                                   Buffer::CopyFrom({data, size}), *file);
+    DispatchFileChange<&WriteHandler::Write>(request, number, /*is_write=*/true, number, offset,
+                                             Buffer::CopyFrom({data, size}), *file);
   };
   return operations;
 }

@@ -4,8 +4,8 @@
 
 #include <csignal>
 
+#include "fuse/attribute_reload.h"
 #include "fuse/calling_thread.h"
-#include "fuse/child_process.h"
 
 namespace cleat::cleatfs {
 namespace {
@@ -16,9 +16,8 @@ constexpr Duration kReplyUseTimeout = 1s;
 constexpr Duration kBarrierPollInterval = 1ms;
 // The mount receives no request while too many are active, which may all wait for the reload.
 constexpr Duration kReloadTimeout = 30s;
-constexpr const char* kReloadProgram = "/usr/bin/test";
-// No file has such a name.
-constexpr size_t kReloadNameBytes = kMaxNameBytes + 1;
+// A write may have locked a page that the reload must truncate.
+constexpr Duration kMaxRefusalDelay = 1s;
 // Of an inode that needs a reload. Any other keeps only its last reply.
 constexpr size_t kMaxReplyCount = 64;
 // The key of an entry that represents all replies that were not kept.
@@ -48,6 +47,9 @@ void SizeNotifier::RecordLookup(InodeNumber directory, const std::string& name, 
 }
 
 void SizeNotifier::RecordForget(InodeNumber number, uint64_t count) {
+  if (number == kReloadDirectory && !notifier_.IsStopped()) {
+    directory_restorers_.Add(LookUpReloadDirectory(thread_, directory_));
+  }
   const auto known = known_inodes_.find(number);
   if (known == known_inodes_.end()) return;
   known->second.lookup_count -= count;
@@ -137,6 +139,25 @@ Task<Errno> SizeNotifier::PrepareAttributeReply(InodeNumber number, pid_t thread
   co_return 0;
 }
 
+Task<> SizeNotifier::PrepareRefusal(InodeNumber number, bool is_write) {
+  if (is_write) {
+    const Task<> updates = WaitForReload(number);
+    co_await WaitWithTimeout(clock_, updates, kMaxRefusalDelay);
+  }
+  const auto known = known_inodes_.find(number);
+  if (known == known_inodes_.end()) co_return;
+  // ReloadThroughCaller cannot check that its reply has been applied.
+  known->second.last_replies[kOtherThreadsId] = {.send_time = clock_.Now()};
+  if (std::exchange(known->second.was_reloaded_through_caller, false)) {
+    known->second.access_state.reset();
+  }
+}
+
+Task<> SizeNotifier::WaitForReload(InodeNumber number) {
+  while (reload_.number == number) co_await reload_finished_.Wait();
+  co_await WaitForBarriers(number);
+}
+
 bool SizeNotifier::AdmitEmptyRead(InodeNumber number, uint64_t offset, pid_t thread_id) {
   const KnownInode* known = FindOpenInode(number);
   if (known == nullptr) return true;
@@ -160,37 +181,35 @@ Task<Errno> SizeNotifier::ReloadIfStale(InodeNumber number, pid_t thread_id) {
     if (std::exchange(failed_path, path) != path) continue;
     if (co_await ReloadThroughDescriptor(number, thread_id)) break;
     if (!std::exchange(has_reload_failed_, true)) {
-      spdlog::warn("cannot reload the attributes of inode {} with {} through {}", number,
-                   kReloadProgram, directory_.string());
+      spdlog::warn("cannot reload the attributes of inode {} through {}", number,
+                   directory_.string());
     }
     co_return EIO;
   }
   co_return 0;
 }
 
-// The child's stat(2) is two requests. If an earlier reply displaces the first's, that also
-// displaces all other earlier ones, so the second's or a later one takes effect.
+// The child makes two requests. If an earlier reply displaces the first's, that also displaces all
+// other earlier ones, so the second's or a later one takes effect.
 Task<bool> SizeNotifier::RunReload(InodeNumber number, const std::filesystem::path& path) {
   // A lookup of an earlier name that is still in progress would move the directory back. The
-  // child's own waits for it, and test(1) evaluates every operand.
-  std::vector<std::string> words = {kReloadProgram};
+  // child's own waits for it.
+  std::vector<std::filesystem::path> earlier_paths;
   const Metadata& metadata = mount_.GetMetadata();
   for (const auto& [parent, name] : known_inodes_[number].names) {
     if (metadata.FindInode(parent) == nullptr || parent == metadata.FindInode(number)->parent)
       continue;
-    words.insert(words.end(), {"-h", BuildReloadPath(parent) / name, "-o"});
+    earlier_paths.push_back(BuildReloadPath(parent) / name);
   }
-  // A descriptor's path needs no lookup, so a second stat(2) replaces that request.
-  if (path.native().starts_with("/proc/")) words.insert(words.end(), {"-e", path, "-o"});
-  words.insert(words.end(), {"-e", path});
-  const Result<ChildProcess> child = StartChildProcess(thread_, std::move(words));
+  const Result<ChildProcess> child = StartReload(thread_, earlier_paths, path);
   if (!child.ok()) co_return false;
   reload_ = {.number = number,
              .process_id = child->process_id,
              .result = {.access_state = GetAccessState(number)}};
   const bool has_exited = co_await WaitWithTimeout(clock_, child->exit, kReloadTimeout);
   const Reload reload = std::exchange(reload_, {});
-  if (!has_exited || reload.reply_count < 2) co_return false;
+  reload_finished_.NotifyAll();
+  if (!has_exited || co_await child->exit != 0 || reload.reply_count < 2) co_return false;
   if (const auto known = known_inodes_.find(number); known != known_inodes_.end()) {
     known->second.max_size_bytes = reload.result.max_size_bytes;
     known->second.access_state = reload.result.access_state;
@@ -242,7 +261,7 @@ Task<Errno> SizeNotifier::ReloadThroughCaller(InodeNumber number, pid_t thread_i
   std::erase_if(known.names, is_earlier_name);
   known.max_size_bytes = current.size_bytes;
   known.access_state = current.access_state;
-  known.was_reloaded = true;
+  known.was_reloaded = known.was_reloaded_through_caller = true;
   known.awaits_retry = false;
   barriers_[thread_id] = {.number = number, .expiry = WaitForReplyUse(thread_id)};
   co_return 0;
@@ -287,8 +306,7 @@ SizeNotifier::AccessState SizeNotifier::GetAccessState(InodeNumber number) const
 // The kernel would move a directory to any other name by which it is looked up.
 std::filesystem::path SizeNotifier::BuildReloadPath(InodeNumber number) const {
   const Metadata& metadata = mount_.GetMetadata();
-  if (!metadata.FindInode(number)->IsDirectory())
-    return directory_ / std::string(kReloadNameBytes, '_');
+  if (!metadata.FindInode(number)->IsDirectory()) return BuildFileReloadPath(directory_);
   std::filesystem::path path = ".";
   while (number != kRootInode && !metadata.IsOrphan(number)) {
     const InodeNumber child = std::exchange(number, metadata.FindInode(number)->parent);

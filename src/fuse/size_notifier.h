@@ -43,6 +43,9 @@ class SizeNotifier {
   // Makes the kernel's size, permissions and parent current. Call before each reply to
   // FUSE_GETATTR. If `uses_size`, the caller then reads the kernel's size, and not the reply's.
   Task<Errno> PrepareAttributeReply(InodeNumber number, pid_t thread_id, bool uses_size);
+  // Call before refusing a change of a file's data or size, which makes the kernel discard replies.
+  // A write does so when it ends, so it waits for a reload. The others do so until they end.
+  Task<> PrepareRefusal(InodeNumber number, bool is_write);
   // The kernel repeats an empty direct read through its page cache if its size exceeds `offset`.
   // Returns whether it does not, and then keeps the size until the thread has compared it.
   bool AdmitEmptyRead(InodeNumber number, uint64_t offset, pid_t thread_id);
@@ -84,7 +87,8 @@ class SizeNotifier {
     std::map<InodeNumber, std::string> names;  // Of a directory, by parent.
     std::map<pid_t, Reply> last_replies;       // By thread ID.
     bool was_reloaded = false;
-    bool awaits_retry = false;  // Of a call that ReloadThroughCaller has failed.
+    bool was_reloaded_through_caller = false;  // Since the last refused change.
+    bool awaits_retry = false;                 // Of a call that ReloadThroughCaller has failed.
   };
 
   struct Reload {
@@ -109,6 +113,7 @@ class SizeNotifier {
   AccessState GetAccessState(InodeNumber number) const;
   std::filesystem::path BuildReloadPath(InodeNumber number) const;
   Task<bool> RunReload(InodeNumber number, const std::filesystem::path& path);
+  Task<> WaitForReload(InodeNumber number);
   // Needs no mount point, but that the thread is in a read of the file, and ptrace access to it.
   Task<bool> ReloadThroughDescriptor(InodeNumber number, pid_t thread_id);
   // Succeeds if the kernel will apply the next reply to this thread, or an equal one. Otherwise
@@ -137,8 +142,10 @@ class SizeNotifier {
   std::map<pid_t, InodeNumber> directory_lookups_;
   Semaphore update_limit_{1};  // Of raises and reloads.
   Reload reload_;
+  Condition reload_finished_;
   bool has_reload_failed_ = false;
   Task<> size_follower_;
+  TaskGroup directory_restorers_;
 };
 
 }  // namespace cleat::cleatfs

@@ -20,10 +20,26 @@ Task<> WriteHandler::RequestWriteBehind() {
   co_await WaitWithTimeout(context_.clock, request, kWriteBehindRequestTimeout);
 }
 
+Task<Errno> WriteHandler::RefuseChange(fuse_req_t /*request*/, InodeNumber number, bool is_write) {
+  co_await context_.size_notifier.PrepareRefusal(number, is_write);
+  co_return EROFS;
+}
+
+// The kernel chooses an append's offset under the inode's lock, before it sends the request. So the
+// first write since a promotion may have the offset of an earlier size.
+bool WriteHandler::IsAppendFromBeforePromotion(const Transfer& write) {
+  const Inode* inode = context_.GetMetadata().FindInode(write.number);
+  return std::exchange(files_.GetOpenFile(write.file.fh).awaits_first_write_after_promotion,
+                       false) &&
+         (write.file.flags & O_APPEND) != 0 && inode != nullptr &&
+         write.range.offset != inode->attributes.size_bytes;
+}
+
 Task<Errno> WriteHandler::Write(fuse_req_t request, InodeNumber number, uint64_t offset,
                                 Buffer data, fuse_file_info file) {
   const ByteRange range = {offset, data.size()};
   const Transfer write = {GetThreadId(request), number, range, file, /*is_write=*/true};
+  if (IsAppendFromBeforePromotion(write)) co_return EROFS;
   if (const Errno error = co_await context_.checker.CheckTransfer(write)) co_return error;
   // Once fcntl(2) has cleared the O_DIRECT of open(2), as dd(1) does for its last block, the kernel
   // would keep the whole pages of a write. It has locked the others.

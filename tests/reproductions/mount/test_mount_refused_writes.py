@@ -22,16 +22,18 @@ if sys.argv[2] == "wait":
     input()
 while True:
     try:
-        os.write(descriptor, b"new")
+        eval(sys.argv[3])
         break
     except OSError as error:
         assert error.errno == errno.EROFS, error
 """
+CHANGES = {"write": "os.write(descriptor, b'new')", "truncate": "os.ftruncate(descriptor, 0)"}
 
 
-def start_appender(path):
-    """Open `path`, and repeat one append until it succeeds. The control first waits for a line."""
-    appender = start_python(APPENDER_SOURCE, path, "wait" if IS_CONTROL else "retry")
+def start_appender(path, change="write"):
+    """Open `path`, and repeat one change until it succeeds. The control first waits for a line."""
+    appender = start_python(APPENDER_SOURCE, path, "wait" if IS_CONTROL else "retry",
+                            CHANGES[change])
     assert appender.stdout.readline() == "started\n"
     return appender
 
@@ -62,7 +64,8 @@ def test_retried_append_lands_at_stale_size_after_promotion():
                       f"{len(data)} bytes with {data.count(0)} zeros" for data in contents))
 
 
-def test_reader_keeps_revoked_mode_beside_refused_writes():
+@pytest.mark.parametrize("change", CHANGES)
+def test_reader_keeps_revoked_mode_beside_refused_writes(change):
     """K721: a program on a reader repeats a write that fails with EROFS. The writer changes the
     file's mode from 644 to 600, and another user then opens it on the reader. Control: the program
     only keeps the file open."""
@@ -72,7 +75,7 @@ def test_reader_keeps_revoked_mode_beside_refused_writes():
     writer_path, _ = start_mount(cluster, "writer")
     path, _ = start_mount(cluster, "reader", "--read-only")
     write_and_sync(writer_path / "table", b"secret")
-    appender = start_appender(path / "table")
+    appender = start_appender(path / "table", change)
 
     def read_as_other_user(mode: int) -> bytes:
         (writer_path / "table").chmod(mode)
@@ -81,6 +84,7 @@ def test_reader_keeps_revoked_mode_beside_refused_writes():
 
     results = [(read_as_other_user(0o600), read_as_other_user(0o644)) for _ in range(round_count)]
     assert appender.poll() is None
+    assert change != "write" or all(granted == b"secret" for _, granted in results), results
     leak_count = sum(revoked == b"secret" for revoked, _ in results)
     check_outcome(leak_count == 0,
                   f"expected user {OTHER_USER_ID} never to read root's file with mode 600; it did "

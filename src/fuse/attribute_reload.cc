@@ -1,0 +1,56 @@
+#include "fuse/attribute_reload.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+namespace cleat::cleatfs {
+namespace {
+
+// The kernel discards a reply that overlaps a write or a truncation, even a refused one.
+constexpr int kMaxReloadAttempts = 256;
+
+std::filesystem::path BuildDirectoryPath(const std::filesystem::path& mount_point) {
+  return mount_point / std::string(kReloadDirectoryNameBytes, '_');
+}
+
+std::optional<std::array<uint64_t, 4>> ReadAttributes(int descriptor, int sync_flag) {
+  struct statx values = {};
+  if (statx(descriptor, "", AT_EMPTY_PATH | sync_flag, STATX_BASIC_STATS, &values) != 0) return {};
+  return {{values.stx_size, values.stx_mode, values.stx_uid, values.stx_gid}};
+}
+
+bool ReloadAttributes(const char* path) {
+  const int descriptor = open(path, O_PATH);
+  for (int attempt = 0; attempt < kMaxReloadAttempts; ++attempt) {
+    const auto reply = ReadAttributes(descriptor, AT_STATX_FORCE_SYNC);
+    if (!reply) break;
+    if (attempt > 0 && reply == ReadAttributes(descriptor, AT_STATX_DONT_SYNC)) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::filesystem::path BuildFileReloadPath(const std::filesystem::path& mount_point) {
+  return BuildDirectoryPath(mount_point) / std::string(kReloadNameBytes, '_');
+}
+
+Task<> LookUpReloadDirectory(IoThread& thread, std::filesystem::path mount_point) {
+  const std::filesystem::path path = BuildDirectoryPath(mount_point);
+  const Result<ChildProcess> child =
+      ForkChildProcess(thread, [&path] { return access(path.c_str(), F_OK); });
+  if (child.ok()) co_await child->exit;
+}
+
+Result<ChildProcess> StartReload(IoThread& thread,
+                                 const std::vector<std::filesystem::path>& earlier_paths,
+                                 const std::filesystem::path& path) {
+  return ForkChildProcess(thread, [&] {
+    struct stat unused = {};
+    for (const std::filesystem::path& earlier : earlier_paths) lstat(earlier.c_str(), &unused);
+    return ReloadAttributes(path.c_str()) ? 0 : 1;
+  });
+}
+
+}  // namespace cleat::cleatfs
