@@ -143,6 +143,7 @@ Status RunMount(const GlobalOptions& global, const FileSystemOptions& options) {
   CLEAT_RETURN_IF_ERROR(monitor.Start(options.metrics_address));
   cleatfs::MountOptions mount = options.mount;
   mount.source_name = options.volume_name;
+  mount.allow_unguarded = config.allow_unguarded_mounts;
   mount.allow_other |= geteuid() == 0;
   DaemonProcess process;
   StartLogThread();

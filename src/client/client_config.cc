@@ -17,6 +17,7 @@ Result<ClientConfig> LoadClientConfig(const std::filesystem::path& path) {
     file.RejectIfError("cluster_id", cluster_id.status());
     if (cluster_id.ok()) config.cluster_id = *cluster_id;
   }
+  file.Read("allow_unguarded_mounts", config.allow_unguarded_mounts);
   file.Read("polling", config.io.polling);
   file.Read("poll_time", config.io.poll_time);
   CLEAT_RETURN_IF_ERROR(file.Finish().WithContext("client configuration"));

@@ -14,6 +14,10 @@ struct ClientConfig {
   std::vector<std::string> controllers;  // HOST:PORT. Not empty.
   IoOptions io;
   uint64_t cluster_id = 0;  // If zero, a majority of `controllers` must agree on the cluster.
+  // Lets `cleat mount` start without cleat-guard, which needs root and the BPF security module. A
+  // few calls can then get wrong answers, so set it only for disposable data
+  // (journal/bugs/k13-guard-by-default.md).
+  bool allow_unguarded_mounts = false;
 };
 
 // If `path` is empty, reads the file that the environment variable CLEAT_CONFIG names.

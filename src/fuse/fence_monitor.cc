@@ -1,5 +1,7 @@
 #include "fuse/fence_monitor.h"
 
+#include "guard/query_client.h"
+
 namespace cleat::cleatfs {
 namespace {
 
@@ -24,6 +26,7 @@ Task<> FenceMonitor::WatchForFence() {
   }
   const std::set<InodeNumber> numbers(open_inodes_.begin(), open_inodes_.end());
   for (const InodeNumber number : numbers) notifier_.InvalidateAttributes(number);
+  if (guard::QueryClient().IsGuardActive()) co_return;
   co_await Sleep(clock_, kSizeRaiseDelay);
   for (const InodeNumber number : numbers) {
     const Inode* inode = writer_.GetMetadata().FindInode(number);

@@ -9,10 +9,12 @@
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
+#include "fuse/attribute_reload.h"
 #include "fuse/operations.h"
 #include "fuse/protocol_extensions.h"
 #include "fuse/request_dispatcher.h"
 #include "fuse/syncfs_support.h"
+#include "guard/query_client.h"
 
 namespace cleat::cleatfs {
 namespace {
@@ -105,6 +107,12 @@ FuseSession::~FuseSession() {
 
 Result<std::unique_ptr<FuseSession>> FuseSession::Create(MountOptions options) {
   CLEAT_RETURN_IF_ERROR(CheckMountPoint(options.directory));
+  if (!options.allow_unguarded && !guard::QueryClient().IsGuardActive()) {
+    return Status(StatusCode::kUnavailable,
+                  "Linux would answer some calls on this mount from stale state, because {}; set "
+                  "allow_unguarded_mounts = true in the client configuration for disposable data",
+                  guard::kInactiveGuardMessage);
+  }
   // libfuse unmounts by this path, whatever a link in it refers to by then.
   std::error_code error;
   const std::filesystem::path directory = std::filesystem::canonical(options.directory, error);
@@ -172,6 +180,7 @@ Task<Status> FuseSession::ServeFileSystem(IoThread& thread, Mount& mount, Callba
                                           Promise<Status> stop) {
   RequestContext context(session_, thread, options_.directory, mount);
   if (options_.assume_no_io_uring) context.checker.TrustUnknownCallers();
+  context.checker.SetDeviceNumber(device_number_);
   RequestDispatcher dispatcher(session_, context);
   dispatcher_ = &dispatcher;
   const absl::Cleanup detach = [this] { dispatcher_ = nullptr; };
@@ -241,6 +250,7 @@ Task<> FuseSession::ProbeKernel(IoThread& thread, Callback<> report_ready) {
         "{}, with O_DIRECT: {}",
         support.without_direct_flag, support.with_direct_flag);
   }
+  if (options_.read_only) co_await LookUpReloadDirectory(thread, options_.directory);
   auto& writes = dispatcher_->GetHandler<WriteHandler>();
   if (options_.ignore_syncfs) {
     writes.EnableWriteBehind();

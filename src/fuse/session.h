@@ -30,6 +30,7 @@ struct MountOptions {
   // which loses data if it does use io_uring (journal/bugs/k340-direct-descriptor-close.md). Set it
   // for a mount in a container, if no program uses io_uring on it.
   bool assume_no_io_uring = false;
+  bool allow_unguarded = false;  // See ClientConfig::allow_unguarded_mounts.
 };
 
 // A FUSE mount. System calls on it block until ServeVolume runs. Create and destroy it outside the

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/sysmacros.h>
 
 #include <bit>
 
@@ -11,12 +12,6 @@
 namespace cleat::cleatfs {
 namespace {
 
-constexpr uint64_t kMaxAtomicPageBytes = 16 * kKiB;
-constexpr uint64_t kMaxAtomicReadBytes = 512 * kKiB;
-// By default, a request holds this many parts of memory pages. A short buffer takes one or two.
-constexpr uint64_t kMinRequestPageCount = 256;
-constexpr uint64_t kMaxUnsplitBufferCount =
-    (kMinRequestPageCount - kMaxAtomicReadBytes / (4 * kKiB)) / 2;
 // Far below the time in which the kernel can reuse a thread ID.
 constexpr Duration kThreadIdLifetime = 50ms;
 constexpr size_t kMaxContinuationCount = 256;
@@ -170,13 +165,20 @@ TransferChecker::CallerKind TransferChecker::ClassifyThread(pid_t thread_id) {
 }
 
 // The kernel ends a request early if it is full of short buffers, or if the caller is killed during
-// a page fault. The request does not show that.
+// a page fault. The request does not show that, and /proc only for a synchronous call.
 Task<Errno> TransferChecker::CheckNoPageIsSplit(Transfer transfer) {
   const pid_t thread_id = transfer.thread_id;
   const std::optional<SystemCall> call = co_await ReadSystemCall(clock_, thread_id);
   uint64_t call_bytes = call && call->HasOneBuffer() ? call->arguments[2] : 0;
   if (call_bytes == transfer.range.length) co_return 0;
   if (transfer.is_write && IsThreadKilled(thread_id)) co_return EINTR;
+  if ((!call || !(call->HasOneBuffer() || call->HasBufferList())) &&
+      guard_.IsCallSplit({transfer.number, transfer.range.offset, transfer.range.length,
+                          major(device_number_), minor(device_number_), transfer.is_write,
+                          transfer.UsesPageCache()})) {
+    LogRefusal(thread_id, transfer.number, kSplitPageReason);
+    co_return EINVAL;
+  }
   // A write through the page cache can also end at any page fault.
   if (!call || !(transfer.UsesPageCache() ||
                  (call->HasBufferList() && call->arguments[2] > kMaxUnsplitBufferCount))) {

@@ -9,6 +9,7 @@
 
 #include "fuse/io_uring_probe.h"
 #include "fuse/kernel_notifier.h"
+#include "guard/query_client.h"
 #include "io/clock.h"
 
 namespace cleat::cleatfs {
@@ -33,6 +34,8 @@ class TransferChecker {
 
   // See MountOptions::assume_no_io_uring.
   void TrustUnknownCallers() { trusts_unknown_callers_ = true; }
+  // Identifies the mount to the guard.
+  void SetDeviceNumber(dev_t device_number) { device_number_ = device_number; }
   // Transfers wait for this.
   void SetIoUringSupport(IoUringSupport support);
   // False while that is unknown.
@@ -73,6 +76,8 @@ class TransferChecker {
 
   KernelNotifier& notifier_;
   Clock& clock_;
+  guard::QueryClient guard_;
+  dev_t device_number_ = 0;
   std::optional<IoUringSupport> io_uring_support_;
   bool trusts_unknown_callers_ = false;
   Condition probed_;

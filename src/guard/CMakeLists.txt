@@ -6,7 +6,7 @@ add_custom_command(
           -idirafter /usr/include/${CMAKE_LIBRARY_ARCHITECTURE}
           -c ${CMAKE_CURRENT_SOURCE_DIR}/hooks.bpf.c -o hooks.bpf.o
   COMMAND xxd -include < hooks.bpf.o > hooks.bpf.inc
-  DEPENDS hooks.bpf.c)
+  DEPENDS hooks.bpf.c query.h)
 
 add_executable(cleat-guard main.cc guard.cc hooks.bpf.inc)
 target_include_directories(cleat-guard PRIVATE ${CMAKE_CURRENT_BINARY_DIR})

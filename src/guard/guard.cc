@@ -8,6 +8,8 @@
 #include <filesystem>
 #include <fstream>
 
+#include "guard/query_client.h"
+
 namespace cleat::guard {
 namespace {
 
@@ -102,9 +104,8 @@ Status StopGuard() {
 }
 
 Status CheckGuardIsActive() {
-  if (std::error_code error; !std::filesystem::is_empty(kPinDirectory, error) && !error) return {};
-  return {StatusCode::kNotFound,
-          "the guard is not active; run `systemctl enable --now cleat-guard`"};
+  if (QueryClient().IsGuardActive()) return {};
+  return {StatusCode::kNotFound, "{}", kInactiveGuardMessage};
 }
 
 }  // namespace cleat::guard

@@ -1,5 +1,6 @@
 // Security hooks that refuse, on Cleat's mounts, the calls that Linux answers from its own copy of
 // an inode without a FUSE request. journal/filesystem-guard.md has the kernel's code for each.
+// They also tell a mount which requests are parts of a split call.
 
 #include <asm/unistd_64.h>
 #include <linux/bpf.h>
@@ -15,15 +16,19 @@
 #include <bpf/bpf_helpers.h>
 #include <bpf/bpf_tracing.h>
 
+#include "query.h"
+
 // libbpf takes the offsets of these fields from the running kernel.
 #pragma clang attribute push(__attribute__((preserve_access_index)), apply_to = record)
 struct super_block {
+  __u32 s_dev;
   unsigned long s_magic;
   const char* s_subtype;
 };
 struct inode {
   unsigned short i_mode;
   struct super_block* i_sb;
+  unsigned long i_ino;
   long long i_size;
 };
 struct file {
@@ -37,6 +42,17 @@ struct fuse_file {
 struct kiocb {
   struct file* ki_filp;
   long long ki_pos;
+  int ki_flags;
+};
+struct iov_iter {
+  __u8 iter_type;
+  unsigned long count;
+  unsigned long nr_segs;
+};
+struct sigpending {
+  struct {
+    unsigned long sig[1];
+  } signal;
 };
 struct pt_regs {
   unsigned long orig_ax;
@@ -49,13 +65,19 @@ struct task_struct {
   void* stack;
   unsigned flags;
   struct io_uring_task* io_uring;
+  struct sigpending pending;
 };
 #pragma clang attribute pop
+
+enum iter_type { ITER_IOVEC, ITER_BVEC };
 
 enum {
   kCompatStatusFlag = 0x2,    // TS_COMPAT
   kIoWorkerTaskFlag = 0x10,   // PF_IO_WORKER
   kX32CallFlag = 0x40000000,  // __X32_SYSCALL_BIT
+  kAppendRequestFlag = 0x10,  // IOCB_APPEND
+  kKillSignalMask = 1 << 8,   // SIGKILL
+  kMinorNumberBits = 20,      // MINORBITS
   kI386Sendfile = 187,
   kI386Sendfile64 = 239,
   kI386IoSubmit = 248,
@@ -164,12 +186,113 @@ int BPF_PROG(CheckRead, struct file* file, int access_mask) {
   return task->io_uring || (task->flags & kIoWorkerTaskFlag) ? -EINTR : 0;
 }
 
+// A call in progress that must be atomic, and that the kernel may split into several requests.
+struct AtomicCall {
+  struct task_struct* task;
+  __u64 inode_number;
+  __u64 offset;
+  __u64 length;
+  __u32 device;
+  bool is_write;
+  bool appends;
+  bool has_many_buffers;
+};
+
+// By thread.
+struct {
+  __uint(type, BPF_MAP_TYPE_HASH);
+  __uint(max_entries, 4096);
+  __type(key, __u64);
+  __type(value, struct AtomicCall);
+} atomic_calls SEC(".maps");
+
+static __always_inline int RecordCall(struct kiocb* request, struct iov_iter* buffers,
+                                      bool is_write) {
+  if (!IsCleatFile(request->ki_filp, S_IFREG)) return 0;
+  const __u64 length = BPF_CORE_READ(buffers, count);
+  const __u8 type = BPF_CORE_READ(buffers, iter_type);
+  const bool has_many_buffers = (type == bpf_core_enum_value(enum iter_type, ITER_IOVEC) ||
+                                 type == bpf_core_enum_value(enum iter_type, ITER_BVEC)) &&
+                                BPF_CORE_READ(buffers, nr_segs) > kMaxUnsplitBufferCount;
+  if (is_write ? length > kMaxAtomicPageBytes || (length & (length - 1)) != 0
+               : length > kMaxAtomicReadBytes || !has_many_buffers) {
+    return 0;
+  }
+  const struct inode* inode = request->ki_filp->f_inode;
+  struct AtomicCall call;
+  __builtin_memset(&call, 0, sizeof(call));  // The verifier also checks the padding.
+  call.task = (void*)bpf_get_current_task();
+  call.inode_number = inode->i_ino;
+  call.offset = request->ki_pos;
+  call.length = length;
+  call.device = inode->i_sb->s_dev;
+  call.is_write = is_write;
+  call.appends = is_write && (request->ki_flags & kAppendRequestFlag);
+  call.has_many_buffers = has_many_buffers;
+  const __u64 thread_id = bpf_get_current_pid_tgid();
+  bpf_map_update_elem(&atomic_calls, &thread_id, &call, BPF_ANY);
+  return 0;
+}
+
+static __always_inline int DropCall(void) {
+  const __u64 thread_id = bpf_get_current_pid_tgid();
+  bpf_map_delete_elem(&atomic_calls, &thread_id);
+  return 0;
+}
+
+// These two are attached first, so that no record outlives its call.
+SEC("fexit/fuse_file_read_iter")
+int BPF_PROG(DropReadCall) { return DropCall(); }
+
+SEC("fexit/fuse_file_write_iter")
+int BPF_PROG(DropWriteCall) { return DropCall(); }
+
+SEC("fentry/fuse_file_read_iter")
+int BPF_PROG(RecordCallToRead, struct kiocb* request, struct iov_iter* buffers) {
+  return RecordCall(request, buffers, /*is_write=*/false);
+}
+
+SEC("fentry/fuse_file_write_iter")
+int BPF_PROG(RecordCallToWrite, struct kiocb* request, struct iov_iter* buffers) {
+  return RecordCall(request, buffers, /*is_write=*/true);
+}
+
+struct CallSearch {
+  struct GuardQuery query;
+  bool is_split;
+};
+
+// A shorter call of another thread can have the same offset, so a split also needs a cause.
+static long MatchSplitCall(void* map, __u64* key, struct AtomicCall* call,
+                           struct CallSearch* search) {
+  const struct GuardQuery* query = &search->query;
+  if (call->device != (query->device_major << kMinorNumberBits | query->device_minor) ||
+      call->inode_number != query->inode_number || call->is_write != query->is_write ||
+      call->length <= query->length || (call->offset != query->offset && !call->appends) ||
+      (call->is_write && (query->offset & (call->length - 1)) != 0)) {
+    return 0;
+  }
+  const struct task_struct* task = call->task;
+  search->is_split = call->has_many_buffers || query->uses_page_cache ||
+                     (BPF_CORE_READ(task, pending.signal.sig[0]) & kKillSignalMask);
+  return search->is_split;
+}
+
+static __always_inline int AnswerQuery(unsigned long query_address) {
+  struct CallSearch search;
+  __builtin_memset(&search, 0, sizeof(search));
+  bpf_probe_read_user(&search.query, sizeof(search.query), (void*)query_address);
+  bpf_for_each_map_elem(&atomic_calls, MatchSplitCall, &search, 0);
+  return search.is_split ? -kSplitCallAnswer : -kWholeCallAnswer;
+}
+
 static __always_inline int CheckIoctlCommand(const struct file* file, unsigned command) {
   return (command == FIONREAD || command == FIOQSIZE) && IsCleatFile(file, S_IFREG) ? -ENOTTY : 0;
 }
 
 SEC("lsm/file_ioctl")
-int BPF_PROG(CheckIoctl, struct file* file, unsigned command) {
+int BPF_PROG(CheckIoctl, struct file* file, unsigned command, unsigned long argument) {
+  if (command == kGuardQueryCommand) return AnswerQuery(argument);
   return CheckIoctlCommand(file, command);
 }
 

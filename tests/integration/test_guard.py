@@ -6,12 +6,13 @@ import sys
 import pytest
 
 from harness.command import BUILD_DIRECTORY
-from harness.guest import run_in_guest
+from harness.guest import KERNEL_METAPACKAGES, run_in_guest
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="virtiofsd needs root")
 
 
-def test_guard_on_mounts(start_cluster):
+@pytest.mark.parametrize("kernel_version", KERNEL_METAPACKAGES)
+def test_guard_on_mounts(start_cluster, kernel_version):
     cluster = start_cluster("--plaintext", "--controllers", 1)  # Emulated encryption is slow.
     volume = cluster.create_volume("files")
     cluster.run("mkfs", volume)
@@ -19,7 +20,7 @@ def test_guard_on_mounts(start_cluster):
         f"CLEAT_CLUSTER_DIRECTORY={cluster.directory}", f"CLEAT_VOLUME={volume}",
         "PYTEST_DISABLE_PLUGIN_AUTOLOAD=1", sys.executable, "-m", "pytest", "--color=no", "-v",
         "-p", "no:cacheprovider", "tests/integration/guest/test_guard_hooks.py",
-        shared_directories=[cluster.directory])
+        kernel_version=kernel_version, shared_directories=[cluster.directory])
     assert status == 0
 
 

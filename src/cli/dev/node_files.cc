@@ -123,7 +123,8 @@ Status WriteClientFiles(const DevCluster& cluster, uint64_t cluster_id) {
   return WriteWholeFile(
       cluster.GetClientConfigPath(),
       fmt::format(
-          "{}version = 1\n{}{}", kFileHeader, FormatClusterKeys(controllers, cluster_id),
+          "{}version = 1\nallow_unguarded_mounts = true\n{}{}", kFileHeader,
+          FormatClusterKeys(controllers, cluster_id),
           FormatNetworkKeys(cluster.settings, bundle.lexically_relative(cluster.directory))));
 }
 

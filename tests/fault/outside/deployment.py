@@ -64,6 +64,8 @@ class Deployment:
                   "--controllers", *(node.address for node in self.list_nodes(CONTROLLER)),
                   "--etcd", *(node.host for node in self.list_nodes(ETCD)),
                   "--chunkservers", *(node.name for node in self.list_nodes(CHUNKSERVER)))
+        with self.client_config.open("a") as file:
+            file.write("allow_unguarded_mounts = true\n")  # The guard would hook the whole host.
         for node in self.nodes:
             self.write_config(node)
 

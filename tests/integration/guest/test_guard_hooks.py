@@ -10,16 +10,19 @@ import mmap
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
 from harness import applications
 from harness.cluster import Cluster
-from harness.command import BUILD_DIRECTORY, pause_processes, run_program, wait_until
+from harness.command import BUILD_DIRECTORY, get_error, pause_processes, run_program, wait_until
 from harness.files import open_descriptor
 from harness.guest import is_in_guest
 from harness.mount import WITHOUT_PASSTHROUGH, mount_volume
+from harness.split_calls import (IOCB_CMD_PREADV, IOCB_CMD_PWRITEV, kill_writer_during_fault,
+                                 transfer_with_aio)
 
 assert is_in_guest(), "run tests/integration/test_guard.py instead"
 
@@ -31,7 +34,10 @@ REFUSALS = {
     **dict.fromkeys(("sendfile", "sendfile_i386", "sendfile64_i386", "splice", "splice_i386",
                      "io_uring_splice", "io_uring_read", "aio_read"), -errno.EINVAL),
 }
-END_OF_FILE = dict.fromkeys(REFUSALS, 0)
+# Without the guard, Linux 6.1 sends a request for these.
+OMITS_SPLICES = os.uname().release.startswith("6.1.")
+END_OF_FILE = {name: 0 for name in REFUSALS
+               if not (OMITS_SPLICES and ("splice" in name or "sendfile" in name))}
 
 
 @pytest.fixture
@@ -70,8 +76,9 @@ def start_probe(path, target):
     """Yield a function that returns the result of each call at the present end of `path`."""
     with subprocess.Popen([BUILD_DIRECTORY / "bin/probe_end_of_file", path, target], text=True,
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
-        def run_calls():
-            print(file=process.stdin, flush=True)
+        def run_calls(is_guarded=True):
+            print("" if is_guarded or not OMITS_SPLICES else "no-splices", file=process.stdin,
+                  flush=True)
             pairs = (word.split("=") for word in process.stdout.readline().split())
             return {name: int(result) for name, result in pairs}
 
@@ -101,7 +108,7 @@ def test_reader_gives_no_false_end_of_file(shared_cluster, volume, writer, file_
             start_probe(reader.path / file_name, writer.path / "copy") as run_calls, \
             pause_mount(reader):
         append_page(writer.path / file_name)
-        assert run_calls() == END_OF_FILE
+        assert run_calls(is_guarded=False) == END_OF_FILE
         with run_guard():
             assert run_calls() == REFUSALS
             run_program(GUARD, "start")
@@ -109,7 +116,7 @@ def test_reader_gives_no_false_end_of_file(shared_cluster, volume, writer, file_
             run_program(GUARD, "status")
             assert run_calls() == REFUSALS
         assert run_program(GUARD, "status", check=False).returncode == 1
-        wait_until(lambda: run_calls() == END_OF_FILE, "the end of all refusals")
+        wait_until(lambda: run_calls(is_guarded=False) == END_OF_FILE, "the end of refusals")
 
 
 def test_fenced_writer_gives_no_false_end_of_file(shared_cluster, volume, writer, file_name):
@@ -117,7 +124,7 @@ def test_fenced_writer_gives_no_false_end_of_file(shared_cluster, volume, writer
     with start_probe(writer.path / file_name, writer.path / "copy") as run_calls, \
             pause_mount(writer), mount_volume(shared_cluster.config, volume) as successor:
         append_page(successor.path / file_name)
-        assert run_calls() == END_OF_FILE
+        assert run_calls(is_guarded=False) == END_OF_FILE
         with run_guard():
             assert run_calls() == REFUSALS
             writer.kill()
@@ -126,6 +133,64 @@ def test_fenced_writer_gives_no_false_end_of_file(shared_cluster, volume, writer
             wait_until(lambda: count_attached_guards("RecordRead") == 0, "the hook's detachment")
             assert run_calls() == REFUSALS | {"aio_read": -errno.EAGAIN,
                                               "io_uring_read": -errno.EINTR}
+
+
+def read_cached_size(descriptor):
+    return int(run_program("stat", "--cached=always", "--dereference", "--format=%s",
+                           f"/proc/{os.getpid()}/fd/{descriptor}").stdout)
+
+
+def test_default_mount_needs_guard(shared_cluster, volume, writer, file_name, directory):
+    """K13, K14, K15: the refusal fences no writer. K302: a guarded mount raises no size."""
+    config, path = directory / "client.toml", directory / "mount"
+    config.write_text(shared_cluster.config.read_text().replace("allow_unguarded_mounts", "#"))
+    path.mkdir()
+    assert "cleat-guard start" in get_error("--config", config, "mount", volume, path)
+    append_page(writer.path / file_name)
+    writer.kill()
+    with run_guard(), mount_volume(config, volume) as mount, \
+            open_descriptor(mount.path / file_name, os.O_RDONLY) as descriptor, \
+            mount_volume(config, volume):
+        with pytest.raises(OSError, match=os.strerror(errno.EIO)):
+            os.pread(descriptor, 1, 0)
+        time.sleep(1)
+        assert read_cached_size(descriptor) == 2 * len(PAGE)
+        mount.kill()
+
+
+def test_call_with_many_buffers_splits_no_page(writer, file_name):
+    """K15: a request holds 256 buffers."""
+    path = writer.path / file_name
+    with open_descriptor(path, os.O_RDWR) as descriptor:
+        os.pwrite(descriptor, PAGE * 4, 0)
+        with run_guard():
+            for opcode in (IOCB_CMD_PWRITEV, IOCB_CMD_PREADV):
+                assert transfer_with_aio(descriptor, opcode, 512) == -errno.EINVAL
+            assert path.read_bytes() == PAGE * 4
+            for buffer_count, offset in ((256, 0), (500, 0), (512, 32)):  # No page is split.
+                assert transfer_with_aio(descriptor, IOCB_CMD_PWRITEV, buffer_count,
+                                         offset) == 32 * buffer_count
+
+
+def test_killed_unknown_caller_tears_no_page(shared_cluster, volume):
+    """K722."""
+    with mount_volume(shared_cluster.config, volume,
+                      launcher=["unshare", "--pid", "--kill-child"]) as mount, \
+            open_descriptor(mount.path / "table") as descriptor:
+        mount_pid = int(run_program("pgrep", "--parent", mount.process.pid).stdout)
+
+        def is_page_torn():
+            os.pwrite(descriptor, PAGE * 2, 0)
+            kill_writer_during_fault(descriptor, mount_pid)
+            return os.pread(descriptor, 2 * len(PAGE), 0) != PAGE * 2
+
+        wait_until(is_page_torn, "a torn page without the guard")
+        with run_guard():
+            wait_until(lambda: is_page_torn() or "within a page" in mount.log.read_text(),
+                       "a refusal")
+            assert os.pread(descriptor, 2 * len(PAGE), 0) == PAGE * 2
+            assert os.pwrite(descriptor, PAGE, 0) == len(PAGE)
+        mount.kill()
 
 
 def test_directory_locks_and_mappings_are_refused(writer, reader, file_name):
@@ -156,7 +221,7 @@ def test_other_file_systems_are_unaffected(directory):
         probes = [stack.enter_context(start_probe(*paths))
                   for paths in ((local_file, directory / "copy"), (fuse_file, fuse_file))]
         with run_guard():
-            assert [run_calls() for run_calls in probes] == [END_OF_FILE] * 2
+            assert [run_calls(is_guarded=False) for run_calls in probes] == [END_OF_FILE] * 2
             for path in (local_file, fuse_file):
                 with open_descriptor(path.parent, os.O_RDONLY) as parent, \
                         open_descriptor(path, os.O_RDONLY) as descriptor:

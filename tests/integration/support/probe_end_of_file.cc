@@ -1,6 +1,7 @@
 // Usage: probe_end_of_file FILE TARGET
 // Opens FILE and seeks to its end. For each line of input, makes every call there that Linux can
 // answer without a FUSE request, and prints a line of NAME=RESULT, with negated errno values.
+// Any line but an empty one omits sendfile and splice, for which Linux 6.1 does send a request.
 
 #include <fcntl.h>
 #include <liburing.h>
@@ -64,6 +65,9 @@ int main(int argument_count, char** arguments) {
     PrintResult("copy_file_range",
                 ConvertResult(copy_file_range(plain_fd, nullptr, target_fd, nullptr, 1, 0)));
     PrintResult("copy_file_range_i386", CallAsI386(kCopyRange, {plain_fd, 0, target_fd, 0, 1}));
+    PrintResult("io_uring_read", ReadWithIoUring(direct_fd, offset, buffer, 0));
+    PrintResult("aio_read", ReadWithAio(direct_fd, offset, buffer));
+    if (!line.empty()) continue;
     PrintResult("sendfile", ConvertResult(sendfile(pipe_fd, splice_fd, nullptr, 1)));
     PrintResult("sendfile_i386", CallAsI386(kSendfile, {pipe_fd, splice_fd, 0, 1}));
     PrintResult("sendfile64_i386", CallAsI386(kSendfile64, {pipe_fd, splice_fd, 0, 1}));
@@ -72,8 +76,6 @@ int main(int argument_count, char** arguments) {
     PrintResult("io_uring_splice", RunWithIoUring([&](io_uring_sqe* request) {
                   io_uring_prep_splice(request, splice_fd, offset, pipe_fd, -1, 1, 0);
                 }));
-    PrintResult("io_uring_read", ReadWithIoUring(direct_fd, offset, buffer, 0));
-    PrintResult("aio_read", ReadWithAio(direct_fd, offset, buffer));
   }
   return 0;
 }

@@ -168,6 +168,8 @@ def test_unwritable_stderr_aborts_client(variant):
         credentials = [next(directory.rglob("credential.pem")) for directory in directories]
     elif variant == "mount":
         (path := cluster.root / "data").mkdir()
+        with (bundle / "client.toml").open("a") as config:
+            config.write("allow_unguarded_mounts = true\n")
         processes = [
             start_with_pipes(CLEAT, "mount", "db", path, "--config", bundle / "client.toml")
         ]
