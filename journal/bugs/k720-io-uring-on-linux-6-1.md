@@ -9,6 +9,7 @@
 
 **Fix.** On a file whose io_uring calls are unsafe, the mount reads the caller's system call before each transfer that could run in a submitter, on every kernel.
 The call must explain the request: by its direction, and by its range or the inode of its descriptor. The probe also records whether the kernel polls. If it does not, a caller whose system call is hidden counts as unknown.
+If the probe cannot run, the version decides: the first fix assumed no poll then, and refused every read of a mount without ptrace access (`test_reader_cannot_reload_attributes`).
 
 | Rejected | Why |
 | --- | --- |

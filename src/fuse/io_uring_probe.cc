@@ -8,6 +8,7 @@
 
 #include "fs/records.h"
 #include "fuse/child_process.h"
+#include "fuse/kernel_version.h"
 
 namespace cleat::cleatfs {
 namespace {
@@ -19,9 +20,10 @@ constexpr size_t kProbeNameBytes = kMaxNameBytes + 2;
 constexpr int kWithoutDirectFlagBit = 2;
 constexpr int kWithDirectFlagBit = 4;
 constexpr int kPollBit = 8;
+constexpr int kReadBit = 16;
 
-// Returns `advance_bit` if the read has advanced the file position, and kPollBit if a poll has
-// preceded it. Leaves its descriptors to the child's exit.
+// Returns kReadBit after a read, with kPollBit if a poll has preceded it, and `advance_bit` if it
+// has advanced the file position. Leaves its descriptors to the child's exit.
 int ProbeRead(const char* path, int open_flags, int advance_bit) {
   const int descriptor = open(path, open_flags);
   io_uring ring = {};
@@ -30,7 +32,8 @@ int ProbeRead(const char* path, int open_flags, int advance_bit) {
   io_uring_prep_read(io_uring_get_sqe(&ring), descriptor, &has_polled, 1, /*offset=*/UINT64_MAX);
   io_uring_cqe* completion = nullptr;
   if (io_uring_submit(&ring) != 1 || io_uring_wait_cqe(&ring, &completion) != 0) return 0;
-  return (lseek(descriptor, 0, SEEK_CUR) == 1 ? advance_bit : 0) | (has_polled != 0 ? kPollBit : 0);
+  return kReadBit | (has_polled != 0 ? kPollBit : 0) |
+         (lseek(descriptor, 0, SEEK_CUR) == 1 ? advance_bit : 0);
 }
 
 }  // namespace
@@ -41,8 +44,9 @@ Task<IoUringSupport> ProbeIoUring(IoThread& thread, std::filesystem::path mount_
     return ProbeRead(path.c_str(), O_RDONLY, kWithoutDirectFlagBit) |
            ProbeRead(path.c_str(), O_RDONLY | O_DIRECT, kWithDirectFlagBit);
   });
-  if (!child.ok()) co_return {};
-  const int exit_status = (co_await child->exit).value_or(0);
+  int exit_status = 0;
+  if (child.ok()) exit_status = (co_await child->exit).value_or(0);
+  if ((exit_status & kReadBit) == 0) co_return {.polls_before_transfer = IsKernelAtLeast("6.12")};
   co_return {(exit_status & kWithoutDirectFlagBit) != 0, (exit_status & kWithDirectFlagBit) != 0,
              (exit_status & kPollBit) != 0};
 }

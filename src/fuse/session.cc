@@ -9,6 +9,8 @@
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
+#include <csignal>
+
 #include "fuse/attribute_reload.h"
 #include "fuse/operations.h"
 #include "fuse/protocol_extensions.h"
@@ -118,6 +120,7 @@ Result<std::unique_ptr<FuseSession>> FuseSession::Create(MountOptions options) {
   const std::filesystem::path directory = std::filesystem::canonical(options.directory, error);
   if (error) return Status::FromErrno(error.value(), "cannot open " + options.directory.string());
   options.directory = directory;
+  std::signal(SIGCHLD, SIG_DFL);  // Ignoring it would discard the exit status of a ChildProcess.
   const bool needs_device = !options.read_only;
   auto session = std::make_unique<FuseSession>(std::move(options));
   if (needs_device) session->device_status_ = session->MountOnPlaceholderDevice();

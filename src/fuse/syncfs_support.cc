@@ -4,11 +4,9 @@
 #include <linux/loop.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
-#include <sys/utsname.h>
-
-#include <sstream>
 
 #include "fuse/child_process.h"
+#include "fuse/kernel_version.h"
 
 namespace cleat::cleatfs {
 namespace {
@@ -17,20 +15,11 @@ constexpr off_t kDeviceBytes = 4096;
 constexpr int kMaxAttachAttempts = 16;
 constexpr size_t kMaxLabelBytes = 128;
 
-bool HasSyncfsForBlockDevices() {
-  utsname system = {};
-  std::pair<int, int> version;
-  char dot = 0;
-  uname(&system);
-  std::istringstream(system.release) >> version.first >> dot >> version.second;
-  return version >= std::pair(6, 18);
-}
-
 }  // namespace
 
 Result<PlaceholderDevice> CreatePlaceholderDevice(const std::string& label) {
   // On an earlier kernel the device brings nothing, and can hang the exit of a container (K731).
-  if (!HasSyncfsForBlockDevices()) {
+  if (!IsKernelAtLeast("6.18")) {
     return Status(StatusCode::kUnsupportedVersion, "that needs Linux 6.18");
   }
   if (geteuid() != 0) return Status(StatusCode::kPermissionDenied, "that needs root");
