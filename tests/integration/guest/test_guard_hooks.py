@@ -34,10 +34,10 @@ REFUSALS = {
     **dict.fromkeys(("sendfile", "sendfile_i386", "sendfile64_i386", "splice", "splice_i386",
                      "io_uring_splice", "io_uring_read", "aio_read"), -errno.EINVAL),
 }
-# Without the guard, Linux 6.1 sends a request for these.
-OMITS_SPLICES = os.uname().release.startswith("6.1.")
+IS_LINUX_6_1 = os.uname().release.startswith("6.1.")
+# Without the guard, Linux 6.1 sends a request for a splice.
 END_OF_FILE = {name: 0 for name in REFUSALS
-               if not (OMITS_SPLICES and ("splice" in name or "sendfile" in name))}
+               if not (IS_LINUX_6_1 and ("splice" in name or "sendfile" in name))}
 
 
 @pytest.fixture
@@ -77,7 +77,7 @@ def start_probe(path, target):
     with subprocess.Popen([BUILD_DIRECTORY / "bin/probe_end_of_file", path, target], text=True,
                           stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         def run_calls(is_guarded=True):
-            print("" if is_guarded or not OMITS_SPLICES else "no-splices", file=process.stdin,
+            print("" if is_guarded or not IS_LINUX_6_1 else "no-splices", file=process.stdin,
                   flush=True)
             pairs = (word.split("=") for word in process.stdout.readline().split())
             return {name: int(result) for name, result in pairs}
@@ -148,14 +148,16 @@ def test_default_mount_needs_guard(shared_cluster, volume, writer, file_name, di
     assert "cleat-guard start" in get_error("--config", config, "mount", volume, path)
     append_page(writer.path / file_name)
     writer.kill()
-    with run_guard(), mount_volume(config, volume) as mount, \
-            open_descriptor(mount.path / file_name, os.O_RDONLY) as descriptor, \
-            mount_volume(config, volume):
-        with pytest.raises(OSError, match=os.strerror(errno.EIO)):
-            os.pread(descriptor, 1, 0)
-        time.sleep(1)
-        assert read_cached_size(descriptor) == 2 * len(PAGE)
+    with run_guard(), mount_volume(config, volume) as mount:
+        descriptor = os.open(mount.path / file_name, os.O_RDONLY)
+        with mount_volume(config, volume):
+            with pytest.raises(OSError, match=os.strerror(errno.EIO)):
+                os.pread(descriptor, 1, 0)
+            time.sleep(1)
+            assert read_cached_size(descriptor) == 2 * len(PAGE)
         mount.kill()
+    with contextlib.suppress(OSError):
+        os.close(descriptor)
 
 
 def test_call_with_many_buffers_splits_no_page(writer, file_name):
@@ -175,21 +177,20 @@ def test_call_with_many_buffers_splits_no_page(writer, file_name):
 def test_killed_unknown_caller_tears_no_page(shared_cluster, volume):
     """K722."""
     with mount_volume(shared_cluster.config, volume,
-                      launcher=["unshare", "--pid", "--kill-child"]) as mount, \
-            open_descriptor(mount.path / "table") as descriptor:
+                      launcher=["unshare", "--pid", "--kill-child"]) as mount:
         mount_pid = int(run_program("pgrep", "--parent", mount.process.pid).stdout)
+        with open_descriptor(mount.path / "table") as descriptor:
+            def is_page_torn():
+                os.pwrite(descriptor, PAGE * 2, 0)
+                kill_writer_during_fault(descriptor, mount_pid)
+                return os.pread(descriptor, 2 * len(PAGE), 0) != PAGE * 2
 
-        def is_page_torn():
-            os.pwrite(descriptor, PAGE * 2, 0)
-            kill_writer_during_fault(descriptor, mount_pid)
-            return os.pread(descriptor, 2 * len(PAGE), 0) != PAGE * 2
-
-        wait_until(is_page_torn, "a torn page without the guard")
-        with run_guard():
-            wait_until(lambda: is_page_torn() or "within a page" in mount.log.read_text(),
-                       "a refusal")
-            assert os.pread(descriptor, 2 * len(PAGE), 0) == PAGE * 2
-            assert os.pwrite(descriptor, PAGE, 0) == len(PAGE)
+            wait_until(is_page_torn, "a torn page without the guard")
+            with run_guard():
+                wait_until(lambda: is_page_torn() or "within a page" in mount.log.read_text(),
+                           "a refusal")
+                assert os.pread(descriptor, 2 * len(PAGE), 0) == PAGE * 2
+                assert os.pwrite(descriptor, PAGE, 0) == len(PAGE)
         mount.kill()
 
 
@@ -218,10 +219,11 @@ def test_other_file_systems_are_unaffected(directory):
                            "4096"]), contextlib.ExitStack() as stack:
         wait_until(fuse_file.exists, "nbdfuse")
         stack.callback(run_program, "umount", fuse_file.parent)
-        probes = [stack.enter_context(start_probe(*paths))
-                  for paths in ((local_file, directory / "copy"), (fuse_file, fuse_file))]
+        # The tmpfs of Linux 6.1 has no O_DIRECT.
+        targets = {fuse_file: fuse_file} | ({} if IS_LINUX_6_1 else {local_file: local_file})
+        probes = [stack.enter_context(start_probe(*paths)) for paths in targets.items()]
         with run_guard():
-            assert [run_calls(is_guarded=False) for run_calls in probes] == [END_OF_FILE] * 2
+            assert all(run_calls(is_guarded=False) == END_OF_FILE for run_calls in probes)
             for path in (local_file, fuse_file):
                 with open_descriptor(path.parent, os.O_RDONLY) as parent, \
                         open_descriptor(path, os.O_RDONLY) as descriptor:

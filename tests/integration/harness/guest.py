@@ -18,6 +18,7 @@ from harness.command import BUILD_DIRECTORY, REPOSITORY, Argument, run_program, 
 KERNEL_METAPACKAGES = {"6.1": "linux-image-amd64", "6.12": "linux-image-6.12-cloud-amd64"}
 MODULES = ("virtio_pci", "virtiofs", "virtio_net", "loop")
 GUEST_PARAMETER = "cleat_test_guest=1"
+GUEST_TIMEOUT_S = 900
 RAM_DISK_SCRIPT = """#!/busybox sh
 for module in {modules}; do /busybox insmod "/$module"; done
 /busybox mkdir -p /root
@@ -101,7 +102,7 @@ def make_init_script(command: Sequence[Argument]) -> str:
 def boot_guest(kernel_directory: Path, parameters: str, ram_disk: Path, socket: Path,
                console: Path) -> None:
     # With more CPUs, QEMU 7.2 can run a stale translation of code that the kernel has patched.
-    run_program(
+    command = (
         "qemu-system-x86_64", "-accel", "tcg", "-cpu", "max,la57=off", "-smp", 1, "-m", "2G",
         "-nodefaults", "-no-reboot", "-display", "none", "-serial", f"file:{console}",
         "-object", "memory-backend-memfd,id=memory,size=2G,share=on",
@@ -112,6 +113,8 @@ def boot_guest(kernel_directory: Path, parameters: str, ram_disk: Path, socket: 
         "-kernel", *kernel_directory.glob("boot/vmlinuz-*"), "-initrd", ram_disk,
         "-append", "console=ttyS0 quiet panic=-1 mitigations=off no_timer_check "
         f"{GUEST_PARAMETER} {parameters}")
+    subprocess.run(list(map(str, command)), stdin=subprocess.DEVNULL, timeout=GUEST_TIMEOUT_S,
+                   check=True)
 
 
 def run_in_guest(*command: Argument, kernel_version: str = "6.12", kernel_parameters: str = "",
