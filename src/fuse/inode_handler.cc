@@ -9,11 +9,10 @@
 namespace cleat::cleatfs {
 namespace {
 
-// The kernel rounds a timeout up by as much as two ticks of 10 ms, and starts it only when the
-// caller's thread runs.
-constexpr Duration kKernelTimeoutMargin = 50ms;
-// A reply may be sent this long after its timeout was computed.
-constexpr Duration kMaxReplyDelay = 10ms;
+// Attributes have no timeout: the kernel starts one only when it applies the reply, so a pause of
+// the mount or the caller would extend it beyond the lease (K725). A writer's names may have one,
+// because each use of a name first asks for its directory's attributes.
+constexpr Duration kWriterEntryTimeout = 1s;
 constexpr Duration kReloadDirectoryTimeout = 24h;
 
 double ConvertToFuseTimeout(Duration timeout) {
@@ -38,19 +37,6 @@ Errno ReplyWithReloadDirectory(fuse_req_t request) {
 
 }  // namespace
 
-Duration InodeHandler::GetCacheTimeout() const {
-  if (context_.writer == nullptr) return {};
-  return std::max(Duration(), context_.writer->GetLease().GetRemainingTime() -
-                                  kKernelTimeoutMargin - kMaxReplyDelay);
-}
-
-void InodeHandler::RevokeIfLate(InodeNumber number, Duration timeout) {
-  if (timeout == Duration() ||
-      timeout + kKernelTimeoutMargin <= context_.writer->GetLease().GetRemainingTime())
-    return;
-  context_.notifier.InvalidateAttributes(number);
-}
-
 InodeNumber InodeHandler::FindEntry(fuse_req_t request, const EntryName& entry) const {
   const InodeNumber reloaded =
       context_.size_notifier.FindReloadedInode(GetThreadId(request), entry.name);
@@ -63,17 +49,14 @@ Errno InodeHandler::ReplyWithEntry(fuse_req_t request, const EntryName& entry,
   if (context_.GetMetadata().FindInode(entry.directory) == nullptr) return ESTALE;
   const InodeNumber number = FindEntry(request, entry);
   if (context_.GetMetadata().FindInode(number) == nullptr) return ENOENT;
-  const Duration timeout = GetCacheTimeout();
+  const Duration timeout = context_.writer != nullptr ? kWriterEntryTimeout : Duration();
   const fuse_entry_param reply{.ino = number,
                                .attr = MakeStat(context_.GetMetadata(), number),
-                               .attr_timeout = ConvertToFuseTimeout(timeout),
                                .entry_timeout = ConvertToFuseTimeout(timeout)};
   const pid_t thread_id = GetThreadId(request);
   context_.checker.RecordLookup(thread_id, number, entry.name);
   const int result =
       file ? files_.ReplyToCreate(request, reply, *file) : fuse_reply_entry(request, &reply);
-  RevokeIfLate(entry.directory, timeout);
-  RevokeIfLate(number, timeout);
   if (result == 0) context_.RecordLookup(entry, number, thread_id);
   return kReplied;
 }
@@ -115,9 +98,7 @@ Errno InodeHandler::ReplyWithAttributes(fuse_req_t request, InodeNumber number) 
   if (context_.GetMetadata().FindInode(number) == nullptr) return ESTALE;
   const struct stat attributes = MakeStat(context_.GetMetadata(), number);
   context_.RecordAttributeReply(number, GetThreadId(request));
-  const Duration timeout = GetCacheTimeout();
-  fuse_reply_attr(request, &attributes, ConvertToFuseTimeout(timeout));
-  RevokeIfLate(number, timeout);
+  fuse_reply_attr(request, &attributes, /*attr_timeout=*/0);
   return kReplied;
 }
 

@@ -29,11 +29,6 @@ class InodeHandler {
   Errno ReplyWithEntry(fuse_req_t request, const EntryName& entry,
                        std::optional<fuse_file_info> file = std::nullopt);
   Errno ReplyWithAttributes(fuse_req_t request, InodeNumber number);
-  // How long the kernel may keep a name or attributes that are sent now.
-  Duration GetCacheTimeout() const;
-  // Call after a reply with `timeout`, which the kernel counts from its arrival. If the reply was
-  // delayed, makes the next use of the inode, and of the names in it, a request.
-  void RevokeIfLate(InodeNumber number, Duration timeout);
 
   RequestContext& context_;
   FileHandler& files_;
