@@ -24,6 +24,7 @@ struct FileSystemOptions {
   std::string volume_name;
   std::string metrics_address;
   bool force = false;
+  bool detaches = false;
   cleatfs::MountOptions mount;
 };
 
@@ -134,6 +135,13 @@ Task<Status> WakeProcessAfter(DaemonProcess& process, Task<Status> task) {
   co_return status;
 }
 
+// Until then, the signal that cancels mount(8) ends this process too, and autofs admits its calls.
+void DetachFromCaller() {
+  constexpr std::string_view kLine = "ready\n";
+  setsid();
+  std::ignore = write(STDOUT_FILENO, kLine.data(), kLine.size());
+}
+
 Status RunMount(const GlobalOptions& global, const FileSystemOptions& options) {
   // Everything that can be checked precedes the open, which fences the present writer.
   CLEAT_ASSIGN_OR_RETURN(const ClientConfig config, LoadClientConfig(global.config));
@@ -155,7 +163,10 @@ Status RunMount(const GlobalOptions& global, const FileSystemOptions& options) {
   IoThread& thread = client->GetIoThread();
   const Promise<Status> stop;
   Task<Status> running = CallAndWait(thread, [&] {
-    const auto report_ready = [&process] { process.ReportReady(); };
+    const auto report_ready = [&] {
+      if (options.detaches) DetachFromCaller();
+      process.ReportReady();
+    };
     return WakeProcessAfter(process, session->ServeVolume(thread, open_volume, report_ready, stop));
   });
   std::ignore = process.WaitForTermination();
@@ -201,6 +212,8 @@ void DefineFileSystemCommands(Command cleat) {
   VolumeMonitor::AddOption(mount, options.metrics_address);
   mount.AddOption("--allow-other", options.mount.allow_other,
                   "Admit other users, subject to file modes (always on for root)");
+  mount.AddOption("--detach", options.detaches,
+                  "For mount.cleat: once ready, start a new session and print `ready`");
   mount.AddOption("--ignore-syncfs", options.mount.ignore_syncfs,
                   "Always write behind; sync and syncfs may then skip open files");
   mount.AddOption("--assume-no-io-uring", options.mount.assume_no_io_uring,

@@ -24,8 +24,7 @@ constexpr std::string_view kReadyNotification = "READY=1\nSTATUS=";
 sigset_t GetHandledSignals() {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int signal : {SIGTERM, SIGINT, SIGHUP, SIGUSR2, kWakeSignal})
-    sigaddset(&signals, signal);
+  for (const int signal : {SIGTERM, SIGINT, SIGUSR2, kWakeSignal}) sigaddset(&signals, signal);
   return signals;
 }
 
@@ -49,6 +48,7 @@ DaemonProcess::DaemonProcess() {
   const sigset_t signals = GetHandledSignals();
   CLEAT_CHECK(pthread_sigmask(SIG_BLOCK, &signals, nullptr) == 0);
   std::signal(SIGXFSZ, SIG_IGN);  // A write past RLIMIT_FSIZE then fails like any other.
+  std::signal(SIGHUP, SIG_IGN);   // A database must outlive the terminal that started its storage.
   umask(S_IRWXG | S_IRWXO);
   RaiseDescriptorLimit();
 }

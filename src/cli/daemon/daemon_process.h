@@ -24,7 +24,7 @@ class DaemonProcess {
   void ReportWaiting(std::string_view reason);  // For an operator.
   void ReportFatalError(const Status& status);
 
-  // Main thread only. Returns success on SIGTERM, SIGINT or SIGHUP, or the first fatal error.
+  // Main thread only. Returns success on SIGTERM or SIGINT, or the first fatal error.
   // Calls `reload_injection`, unless it is null, on each SIGUSR2.
   Status WaitForTermination(const std::function<void()>& reload_injection = nullptr);
 

@@ -1,5 +1,6 @@
 """mount(8) replaces a source with its real path, if the working directory has such a file."""
 
+import os
 import subprocess
 
 from harness.command import CLEAT, REPOSITORY, run_program
@@ -34,3 +35,21 @@ def test_helper_gets_path_instead_of_volume_name():
                                 stdout=log, stderr=log, timeout=90).returncode
     check_outcome(status == 0 and mount_point.is_mount(),
                   f"expected a mount; got the exit status {status}: {log_path.read_text()}")
+
+
+def test_link_with_volume_name_selects_no_other_volume():
+    """K733: the working directory's `db` is a link to a directory that is named like another
+    volume. Control: it has no such file."""
+    cluster = start_cluster("--plaintext", "--controllers", 1)
+    create_file_system(cluster)
+    cluster.create_volume("other")  # Without a file system, so a mount of it fails.
+    install_mount_helper(cluster)
+    host, mount_point = cluster.root / "host", cluster.root / "other"
+    host.mkdir()
+    mount_point.mkdir()
+    if not IS_CONTROL:
+        (host / "db").symlink_to(mount_point)
+    mount = cluster.spawn_process("mount", "--no-mtab", "-t", "cleat", "-o",
+                                  f"noexec,config={cluster.config}", "db", mount_point, cwd=host)
+    check_outcome(mount.wait(90) == 0, f"expected a mount; got {mount.read_log()}")
+    assert os.statvfs(mount_point).f_flag & os.ST_NOEXEC
