@@ -19,4 +19,4 @@ A fenced mount raises no size while the guard answers. `allow_unguarded_mounts` 
 
 **Cost.** A host without the BPF security module cannot mount by default. A client of 0.3.0 rejects the configuration that `cleat dev up` now writes.
 
-**Tests.** `test_default_mount_needs_guard`, with the guard's other tests, on Linux 6.1 and 6.12.
+**Tests.** `test_default_mount_needs_guard`, with the guard's other tests, on Linux 6.1 and 6.12. By hand, they also passed on both with two CPUs in one host thread.
