@@ -75,11 +75,17 @@ bool JournalWriter::CanAppendPendingRecords() const {
          position_.CanAppend(pending_records_.size());
 }
 
+bool JournalWriter::IsDumpRequired() const {
+  return !CanAppendPendingRecords() ||
+         position_.GetRemainingBytes() < GetSuperblock().region_bytes / 8;
+}
+
+// On a full cluster, a dump would use up the reserve that deletions need.
 bool JournalWriter::IsDumpDue() const {
   const uint64_t dump_bytes = metadata_.GetDumpBytes();
-  return !CanAppendPendingRecords() ||
-         position_.GetRemainingBytes() < GetSuperblock().region_bytes / 8 ||
-         position_.used_bytes > dump_bytes + std::max(kMinGenerationBytes, dump_bytes);
+  return IsDumpRequired() ||
+         (!queue_.HasLackedSpace() &&
+          position_.used_bytes > dump_bytes + std::max(kMinGenerationBytes, dump_bytes));
 }
 
 Task<Status> JournalWriter::AppendEntry(std::string records) {
@@ -104,6 +110,10 @@ Task<> JournalWriter::WriteDump() {
   dump_position_ = {.superblock = position_.superblock};
   ++dump_position_.superblock.generation;
   while (true) {
+    if (queue_.HasLackedSpace() && !IsDumpRequired()) {
+      dumper_.reset();
+      co_return;
+    }
     dumper.AdvanceCursor(kDumpSliceBytes);
     if (dumper.IsFinished() || !dump_position_.CanAppend(dumper.GetOutputBytes())) co_return;
     if (dumper.GetOutputBytes() < kDumpEntryBytes) {

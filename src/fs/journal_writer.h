@@ -39,6 +39,7 @@ class JournalWriter {
  private:
   Task<> WritePendingRecords();
   bool CanAppendPendingRecords() const;
+  bool IsDumpRequired() const;
   bool IsDumpDue() const;
   Task<Status> AppendEntry(std::string records);
   Task<Status> WriteEntry(uint64_t volume_offset, Buffer bytes);
