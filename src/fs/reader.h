@@ -25,6 +25,10 @@ class Reader final : public FileSystem {
   // Refreshes, and at once calls `take_state`. If that succeeds, the reader is retired: it has no
   // metadata, and the results of its operations in progress are meaningless. It may be cancelled.
   Task<Status> Retire(std::function<Status(JournalState&)> take_state);
+  // Whether the volume now holds another history, which this reader can never follow.
+  bool IsObsolete() const {
+    return last_refresh_code_ == StatusCode::kConflict || last_refresh_code_ == StatusCode::kFenced;
+  }
   bool IsRetired() const { return is_retired_; }
 
  private:

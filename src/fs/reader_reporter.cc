@@ -67,7 +67,7 @@ ReaderState ReaderReporter::BuildState() const {
 }
 
 Task<Status> ReaderReporter::SendState() {
-  published_state_ = is_withdrawn_ ? "" : EncodeReaderState(BuildState());
+  published_state_ = is_withdrawn_ || reader_.IsObsolete() ? "" : EncodeReaderState(BuildState());
   next_publication_time_ = clock_.Now() + kReaderStateInterval;
   const Status status = co_await volume_.PublishReaderState(published_state_);
   if (!status.ok()) next_publication_time_ = Instant::min();

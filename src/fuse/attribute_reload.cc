@@ -14,6 +14,11 @@ std::filesystem::path BuildDirectoryPath(const std::filesystem::path& mount_poin
   return mount_point / std::string(kReloadDirectoryNameBytes, '_');
 }
 
+void StatPaths(const std::vector<std::filesystem::path>& paths) {
+  struct stat unused = {};
+  for (const std::filesystem::path& path : paths) lstat(path.c_str(), &unused);
+}
+
 std::optional<std::array<uint64_t, 4>> ReadAttributes(int descriptor, int sync_flag) {
   struct statx values = {};
   if (statx(descriptor, "", AT_EMPTY_PATH | sync_flag, STATX_BASIC_STATS, &values) != 0) return {};
@@ -36,19 +41,23 @@ std::filesystem::path BuildFileReloadPath(const std::filesystem::path& mount_poi
   return BuildDirectoryPath(mount_point) / std::string(kReloadNameBytes, '_');
 }
 
-Task<> LookUpReloadDirectory(IoThread& thread, std::filesystem::path mount_point) {
-  const std::filesystem::path path = BuildDirectoryPath(mount_point);
-  const Result<ChildProcess> child =
-      ForkChildProcess(thread, [&path] { return access(path.c_str(), F_OK); });
+Task<> LookUpPaths(IoThread& thread, std::vector<std::filesystem::path> paths) {
+  const Result<ChildProcess> child = ForkChildProcess(thread, [&paths] {
+    StatPaths(paths);
+    return 0;
+  });
   if (child.ok()) co_await child->exit;
+}
+
+Task<> LookUpReloadDirectory(IoThread& thread, const std::filesystem::path& mount_point) {
+  return LookUpPaths(thread, {BuildDirectoryPath(mount_point)});
 }
 
 Result<ChildProcess> StartReload(IoThread& thread,
                                  const std::vector<std::filesystem::path>& earlier_paths,
                                  const std::filesystem::path& path) {
   return ForkChildProcess(thread, [&] {
-    struct stat unused = {};
-    for (const std::filesystem::path& earlier : earlier_paths) lstat(earlier.c_str(), &unused);
+    StatPaths(earlier_paths);
     return ReloadAttributes(path.c_str()) ? 0 : 1;
   });
 }

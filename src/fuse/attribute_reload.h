@@ -19,8 +19,10 @@ inline constexpr size_t kReloadNameBytes = kMaxNameBytes + 1;
 
 // The path under which a reload finds any inode but a directory.
 std::filesystem::path BuildFileReloadPath(const std::filesystem::path& mount_point);
+// Loop thread only. The kernel drops each name that no longer has its inode.
+Task<> LookUpPaths(IoThread& thread, std::vector<std::filesystem::path> paths);
 // Loop thread only. Makes the kernel cache kReloadDirectory, whose lookup needs the root's lock.
-Task<> LookUpReloadDirectory(IoThread& thread, std::filesystem::path mount_point);
+Task<> LookUpReloadDirectory(IoThread& thread, const std::filesystem::path& mount_point);
 // Loop thread only. The child looks up `earlier_paths`, and then asks for the attributes of `path`
 // at least twice. It exits with 0 if the kernel's copy then equals the last reply.
 Result<ChildProcess> StartReload(IoThread& thread,

@@ -38,6 +38,7 @@ void SizeNotifier::RecordLookup(InodeNumber directory, const std::string& name, 
                                 pid_t thread_id) {
   ++known_inodes_.try_emplace(number, KnownInode{.access_state = GetAccessState(number)})
         .first->second.lookup_count;
+  known_inodes_[number].entries.emplace(directory, name);
   RecordAttributeReply(number, thread_id);
   if (!mount_.GetMetadata().FindInode(number)->IsDirectory()) return;
   directory_lookups_[thread_id] = number;
@@ -341,6 +342,7 @@ Task<Errno> SizeNotifier::FinishUpdates(Callback<void(std::set<InodeNumber>)> on
     const Semaphore::Permit permit = co_await update_limit_.Acquire();
     if (std::ranges::none_of(handle_counts_, needs_update)) break;
   }
+  std::vector<std::filesystem::path> stale_paths = ListStalePaths();
   std::set<InodeNumber> closed_inodes;
   for (const auto& [number, known] : std::exchange(known_inodes_, {})) {
     if (!handle_counts_.contains(number)) closed_inodes.insert(number);
@@ -348,7 +350,23 @@ Task<Errno> SizeNotifier::FinishUpdates(Callback<void(std::set<InodeNumber>)> on
   handle_counts_.clear();
   barriers_.clear();
   on_finished(std::move(closed_inodes));
+  // Such a name keeps its inode from being deleted, or its directory from being moved.
+  const Task<> lookups = LookUpPaths(thread_, std::move(stale_paths));
+  co_await WaitWithTimeout(clock_, lookups, kReloadTimeout);
   co_return 0;
+}
+
+std::vector<std::filesystem::path> SizeNotifier::ListStalePaths() const {
+  std::vector<std::filesystem::path> paths = {BuildFileReloadPath(directory_)};
+  for (const auto& [number, known] : known_inodes_) {
+    for (const auto& [parent, name] : known.entries) {
+      const Inode* directory = mount_.GetMetadata().FindInode(parent);
+      if (directory != nullptr && directory->FindEntry(name) != number) {
+        paths.push_back(BuildReloadPath(parent) / name);
+      }
+    }
+  }
+  return paths;
 }
 
 bool SizeNotifier::NeedsRaise(InodeNumber number) {

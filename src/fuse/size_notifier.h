@@ -59,6 +59,7 @@ class SizeNotifier {
   Task<> WaitForUpdates();
   // For a promotion, while the metadata does not change. Makes the sizes of all open files exact,
   // and ends all tracking. `on_finished` then gets the other inodes that the kernel has.
+  // After that, makes the kernel drop its outdated names.
   Task<Errno> FinishUpdates(Callback<void(std::set<InodeNumber>)> on_finished);
 
  private:
@@ -83,9 +84,10 @@ class SizeNotifier {
     uint64_t lookup_count = 0;
     uint64_t min_size_bytes = 0;
     uint64_t max_size_bytes = 0;
-    std::optional<AccessState> access_state;   // Empty if replies have differed.
-    std::map<InodeNumber, std::string> names;  // Of a directory, by parent.
-    std::map<pid_t, Reply> last_replies;       // By thread ID.
+    std::optional<AccessState> access_state;                // Empty if replies have differed.
+    std::map<InodeNumber, std::string> names;               // Of a directory, by parent.
+    std::map<pid_t, Reply> last_replies;                    // By thread ID.
+    std::set<std::pair<InodeNumber, std::string>> entries;  // Each directory and name.
     bool was_reloaded = false;
     bool was_reloaded_through_caller = false;  // Since the last refused change.
     bool awaits_retry = false;                 // Of a call that ReloadThroughCaller has failed.
@@ -109,6 +111,8 @@ class SizeNotifier {
   std::optional<SizeVersion> FindSize(InodeNumber number) const;
   // Returns null unless the inode is open.
   KnownInode* FindOpenInode(InodeNumber number);
+  // The names that the kernel may have for an inode that has lost them.
+  std::vector<std::filesystem::path> ListStalePaths() const;
   // These require that the inode exists.
   AccessState GetAccessState(InodeNumber number) const;
   std::filesystem::path BuildReloadPath(InodeNumber number) const;
