@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "backup/extent.h"
-#include "client/volume.h"
+#include "backup/progress_tracker.h"
 
 namespace cleat::backup {
 
@@ -18,8 +18,14 @@ struct SnapshotPair {
 // one of the two. Not thread-safe.
 class ChangeReader {
  public:
-  ChangeReader(SnapshotPair pair, Volume& source)
-      : pair_(pair), source_(source), next_batch_(FetchBatch()) {}
+  ChangeReader(SnapshotPair pair, Volume& source, ProgressTracker& tracker)
+      : pair_(pair), source_(source), tracker_(tracker), next_batch_(FetchBatch()) {}
+  // Reads `changes`, which are ascending, from the snapshot `source`.
+  ChangeReader(std::deque<ChangedRange> changes, Volume& source, ProgressTracker& tracker)
+      : source_(source),
+        tracker_(tracker),
+        changes_(std::move(changes)),
+        next_batch_(FetchBatch()) {}
   ChangeReader(const ChangeReader&) = delete;
 
   // Returns no extents at the end. Reads the next batch ahead.
@@ -29,12 +35,15 @@ class ChangeReader {
   Task<Result<std::vector<Extent>>> FetchBatch();
   Task<Result<LeadingRun>> FindSourceRun(ChangedRange change);
 
-  SnapshotPair pair_;
+  std::optional<SnapshotPair> pair_;
   Volume& source_;
+  ProgressTracker& tracker_;
   uint64_t listed_end_ = 0;
   std::deque<ChangedRange> changes_;
   Task<Result<std::vector<Extent>>> next_batch_;
 };
+
+Task<Result<std::deque<ChangedRange>>> ListAllChanges(SnapshotPair pair);
 
 // The smaller snapshot counts as extended with zeros.
 Task<Result<bool>> HaveEqualContents(SnapshotPair pair);

@@ -41,7 +41,7 @@ Status RunSnapshotCreate(const GlobalOptions& global, const SnapshotOptions& opt
 Status RunSnapshotList(const GlobalOptions& global, const SnapshotOptions& options) {
   CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(global.config));
   const auto fetch_list = [&](AdminSession::Context& context) {
-    return ListSnapshots(context.controllers, options.volume_name, AdminSession::kDefaultTimeout);
+    return ListSnapshots(context.controllers, options.volume_name, kSnapshotCommandTimeout);
   };
   CLEAT_ASSIGN_OR_RETURN(const proto::SnapshotList list, session->Run(fetch_list));
   ReportJson report = {{"snapshots", ReportJson::array()}};

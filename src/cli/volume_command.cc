@@ -125,6 +125,9 @@ Status ListVolumes(const GlobalOptions& global) {
                     fmt::to_string(volume.chunk_count()), fmt::to_string(volume.writer_epoch()),
                     FormatIopsLimit(volume), FormatBandwidthLimit(volume)});
   }
+  for (const std::string& name : list.pending_names()) {
+    rows.push_back({fmt::format("Volume {} is being cloned, which may still fail", name)});
+  }
   PrintReport(global, ConvertToJson(list), rows);
   return {};
 }

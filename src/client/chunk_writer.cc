@@ -177,7 +177,9 @@ Task<bool> ChunkWriter::IsStillFull() {
     is_full_ = co_await router_.IsChunkFull(chunk_.index);
     // Unlike the check for space, this counts towards an IOPS limit.
     if (is_full_ && min_check_time >= next_fence_check_time_) {
-      co_await router_.DetectFence(chunk_.index);
+      // A chunk serves no read during an import.
+      const Task<> detection = router_.DetectFence(chunk_.index);
+      co_await WaitWithTimeout(router_.GetClock(), detection, kMaxRetryDelay);
       next_fence_check_time_ = min_check_time + kMaxRetryDelay / 2;
     }
     space_check_time_ = router_.GetClock().Now();

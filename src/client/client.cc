@@ -50,6 +50,7 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolumeOnce(std::string name, A
   request.set_is_importer(mode == AccessMode::kImporter);
   request.set_obeys_size_check(true);
   request.set_volume_id(condition.volume_id.value);
+  request.set_guard_identity(condition.guard_identity);
   if (condition.writer_epoch) request.set_expected_writer_epoch(*condition.writer_epoch);
   proto::ReportUseRequest use;
   use.mutable_user()->set_handle_id(handle_id);

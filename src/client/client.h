@@ -20,6 +20,7 @@ struct OpenCondition {
   VolumeId volume_id;  // Unless zero, the open fails with kNotFound if the name has another volume.
   // If set, a writer's open fails with kFenced unless this is still the volume's writer epoch.
   std::optional<WriterEpoch> writer_epoch;
+  uint64_t guard_identity = 0;  // For kImporter. See proto::ImportClaim.
 };
 
 // A cluster as seen from one event loop. Its volumes share its connections. It is the receiver of

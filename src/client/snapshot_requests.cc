@@ -3,6 +3,40 @@
 #include "rpc/chunk_record.h"
 
 namespace cleat {
+namespace {
+
+constexpr Duration kPendingSnapshotPollInterval = 20ms;
+
+// Waits for the snapshots that are pending at first: all, or only the one named `awaited_name`.
+Task<Result<proto::SnapshotList>> FetchSettledList(ControllerClient& controllers,
+                                                   std::string volume_name,
+                                                   std::string awaited_name, Duration timeout) {
+  CLEAT_CO_RETURN_IF_ERROR(ValidateName("volume", volume_name));
+  Clock& clock = controllers.GetClock();
+  const Instant deadline = clock.Now() + timeout;
+  proto::ListSnapshotsRequest request;
+  request.set_volume_name(volume_name);
+  CLEAT_CO_ASSIGN_OR_RETURN(proto::SnapshotList list,
+                            co_await controllers.Call(kListSnapshots, request, timeout));
+  const auto first_pending = list.pending_snapshots();
+  for (const proto::Snapshot& pending : first_pending) {
+    if (!awaited_name.empty() && pending.name() != awaited_name) continue;
+    while (!list.is_incomplete() && std::ranges::count(list.pending_snapshots(), pending.identity(),
+                                                       &proto::Snapshot::identity) > 0) {
+      co_await Sleep(clock, kPendingSnapshotPollInterval);
+      auto response = co_await controllers.Call(kListSnapshots, request, deadline - clock.Now());
+      if (clock.Now() >= deadline) {
+        co_return Status(StatusCode::kTimeout,
+                         "snapshot {}@{} is still being created; see `cleat status`", volume_name,
+                         pending.name());
+      }
+      CLEAT_CO_ASSIGN_OR_RETURN(list, std::move(response));
+    }
+  }
+  co_return list;
+}
+
+}  // namespace
 
 // Names are validated here too, because Protocol Buffers cannot carry a string that is not UTF-8.
 Task<Result<proto::Snapshot>> CreateSnapshot(ControllerClient& controllers, std::string volume_name,
@@ -20,26 +54,17 @@ Task<Result<proto::Snapshot>> CreateSnapshot(ControllerClient& controllers, std:
 
 Task<Result<proto::SnapshotList>> ListSnapshots(ControllerClient& controllers,
                                                 std::string volume_name, Duration timeout) {
-  CLEAT_CO_RETURN_IF_ERROR(ValidateName("volume", volume_name));
-  proto::ListSnapshotsRequest request;
-  request.set_volume_name(std::move(volume_name));
-  co_return co_await controllers.Call(kListSnapshots, std::move(request), timeout);
+  return FetchSettledList(controllers, std::move(volume_name), /*awaited_name=*/"", timeout);
 }
 
 Task<Status> DeleteSnapshot(ControllerClient& controllers, std::string volume_name,
                             std::string name, Duration timeout) {
   CLEAT_CO_RETURN_IF_ERROR(ValidateName("snapshot", name));
   CLEAT_CO_ASSIGN_OR_RETURN(const proto::SnapshotList list,
-                            co_await ListSnapshots(controllers, volume_name, timeout / 2));
+                            co_await FetchSettledList(controllers, volume_name, name, timeout / 2));
   const auto snapshot = std::ranges::find(list.snapshots(), name, &proto::Snapshot::name);
   if (snapshot == list.snapshots().end()) {
     co_return Status(StatusCode::kNotFound, "snapshot {}@{} does not exist", volume_name, name);
-  }
-  if (name.starts_with(kImportSnapshotName)) {
-    co_return Status(StatusCode::kConflict,
-                     "snapshot {}@{} guards a partly imported volume; repeat `cleat snapshot "
-                     "import`, or delete the volume",
-                     volume_name, name);
   }
   proto::DeleteSnapshotRequest request;
   request.set_volume_id(list.volume_id());

@@ -14,6 +14,7 @@ namespace cleat {
 Task<Result<proto::Snapshot>> CreateSnapshot(ControllerClient& controllers, std::string volume_name,
                                              std::string name, uint64_t identity,
                                              int64_t creation_time_seconds, Duration timeout);
+// Waits until each snapshot that is pending at the call is complete or cancelled.
 Task<Result<proto::SnapshotList>> ListSnapshots(ControllerClient& controllers,
                                                 std::string volume_name, Duration timeout);
 // Fails with kNotFound if the snapshot does not exist.

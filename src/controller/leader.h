@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "controller/change_ledger.h"
 #include "controller/nodes/node_monitor.h"
 #include "controller/nodes/peer_prober.h"
 #include "controller/placement/balancer.h"
@@ -34,6 +35,7 @@ class Leader {
   RevocationService& GetRevocationService() { return revocations_; }
   SnapshotService& GetSnapshotService() { return snapshots_; }
   CloneService& GetCloneService() { return clones_; }
+  ChangeLedger& GetChangeLedger() { return ledger_; }
   // Lets pending reviews of chunks finish first.
   Task<Result<proto::ClusterStatus>> GetClusterStatus();
   proto::ClusterStatus BuildStatus() const;
@@ -68,6 +70,7 @@ class Leader {
   RevocationService revocations_{context_};
   SnapshotService snapshots_{context_, verifier_};
   CloneService clones_{context_};
+  ChangeLedger ledger_{context_};
   PeerProber prober_{context_};
   bool has_wrong_clock_ = false;
   // These start with the term.

@@ -8,6 +8,7 @@
 #include "controller/volumes/routing_service.h"
 #include "controller/volumes/volume_service.h"
 #include "rpc/admin_methods.h"
+#include "rpc/controller_client.h"
 #include "rpc/heartbeat_methods.h"
 #include "rpc/node_name.h"
 #include "rpc/routing_methods.h"
@@ -35,6 +36,43 @@ template <typename Response>
 Task<> RespondLater(Responder responder, Task<Result<Response>> task,
                     [[maybe_unused]] std::shared_ptr<int> slot) {
   Respond(responder, co_await task);
+}
+
+template <typename Response>
+Task<ChangeLedger::Outcome> ConvertToOutcome(Task<Result<Response>> task,
+                                             [[maybe_unused]] std::shared_ptr<int> slot) {
+  Result<Response> result = co_await task;
+  const bool is_final = !ControllerClient::IsRetryable(result.status());
+  co_return ChangeLedger::Outcome{
+      [result = std::move(result)](const Responder& responder) { Respond(responder, result); },
+      is_final};
+}
+
+// See ChangeLedger::ServeAttempt.
+template <ChangeRequest Request>
+std::string GetChangeSubject(ClusterState& state, const Request& request) {
+  const auto describe = [](std::string_view kind, std::string_view name) {
+    constexpr size_t kMaxSubjectNameBytes = 256;  // The handler refuses a longer name.
+    return fmt::format("{} {}", kind, name.substr(0, kMaxSubjectNameBytes));
+  };
+  if constexpr (std::is_same_v<Request, proto::RestoreRequest>) {
+    return {};
+  } else if constexpr (std::is_same_v<Request, proto::RevokeCredentialRequest>) {
+    return describe("credential", fmt::to_string(request.credential_id()));
+  } else if constexpr (std::is_same_v<Request, proto::DrainNodeRequest> ||
+                       std::is_same_v<Request, proto::RemoveNodeRequest> ||
+                       std::is_same_v<Request, proto::ReplaceDiskRequest>) {
+    return describe("node", request.name());
+  } else if constexpr (std::is_same_v<Request, proto::DeleteSnapshotRequest>) {
+    const VolumeState* volume = state.FindVolume({request.volume_id()});
+    return describe("volume", volume == nullptr ? "" : volume->record.name());
+  } else if constexpr (std::is_same_v<Request, proto::CloneVolumeRequest>) {
+    return describe("volume", request.clone_name());
+  } else if constexpr (std::is_same_v<Request, proto::CreateVolumeRequest>) {
+    return describe("volume", request.name());
+  } else {
+    return describe("volume", GetVolumeName(request));
+  }
 }
 
 // A volume's ID or name has a meaning only in its own cluster.
@@ -142,6 +180,16 @@ class Router {
       if (static_cast<size_t>(slot.use_count()) > kMaxPendingRequests) {
         responder.SendStatus({StatusCode::kUnavailable, "too many requests are pending"});
         return;
+      }
+      if constexpr (ChangeRequest<Request>) {
+        // A client of release 0.3.0 sends no ticket.
+        if (request.has_ticket() && IsChange(request)) {
+          return leader.AddRequest(leader.GetChangeLedger().ServeAttempt(
+              request.ticket(), GetChangeSubject(leader.GetContext().state, request), responder,
+              [&leader, handler, slot, request, peer = responder.GetPeer()] {
+                return ConvertToOutcome<Response>(handler(leader, request, peer), slot);
+              }));
+        }
       }
       leader.AddRequest(RespondLater<Response>(
           responder, handler(leader, std::move(request), responder.GetPeer()), slot));
@@ -287,7 +335,19 @@ void ServeSnapshotMethods(Router& router) {
   });
 }
 
+void BeginChange(Leader& leader, const proto::BeginChangeRequest& request,
+                 const Responder& responder) {
+  proto::BeginChangeResponse response;
+  *response.mutable_ticket() = leader.GetChangeLedger().IssueTicket();
+  const VolumeState* volume = leader.GetContext().state.FindVolumeByName(request.volume_name());
+  if (volume != nullptr && CheckVolumeAccess(responder.GetPeer(), volume->GetId()).ok()) {
+    response.set_volume_id(volume->GetId().value);
+  }
+  Respond<proto::BeginChangeResponse>(responder, std::move(response));
+}
+
 void ServeClusterMethods(Router& router) {
+  router.ServeOnLeader(kBeginChange, &BeginChange);
   router.ServeTask(kGetClusterStatus,
                    [](Leader& leader, Empty, const auto&) { return leader.GetClusterStatus(); });
   router.ServeTask(kRevokeCredential, [](Leader& leader, const auto& request, const auto& peer) {

@@ -48,6 +48,16 @@ Status ControllerClient::MakeTimeoutError(Duration timeout, const std::vector<St
           timeout / 1ms, ListCauses(failures)};
 }
 
+Status ControllerClient::ChangeState::ExplainFailure(const Status& status) const {
+  if (status.ok() || !is_sent) return status;
+  return {status.code(), "{}; the outcome is unknown: the request may have taken effect", status};
+}
+
+bool ControllerClient::IsUnknownMethod(const Status& status) {
+  return status.code() == StatusCode::kInvalidArgument &&
+         status.message().starts_with("unknown method");
+}
+
 Status ControllerClient::HandleFailure(size_t index, const Status& status) {
   relay_selector_.HandleCallStatus(status);
   // A node gets kConflict from a controller that leads another cluster.

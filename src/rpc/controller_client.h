@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/tuning.h"
+#include "rpc/change_requests.h"
 #include "rpc/relay_selector.h"
 #include "rpc/rpc.h"
 
@@ -39,27 +40,29 @@ class ControllerClient {
   }
 
   // Repeats CallOnce until a leader answers, `total_timeout` elapses (kTimeout), or every
-  // controller's handshake is rejected (kPermissionDenied). The request may be executed more than
-  // once.
+  // controller's handshake is rejected (kPermissionDenied). A ChangeRequest has one result, and
+  // kTimeout means that it is unknown. Any other request may be executed more than once.
   template <typename Request, typename Response>
   Task<Result<Response>> Call(Method<Request, Response> method,
                               std::type_identity_t<Request> request, Duration total_timeout,
                               Duration attempt_timeout = kUnusableServerTimeout) {
     const Instant deadline = runtime_.clock.Now() + total_timeout;
     std::vector<Status> failures;  // The latest of each controller.
+    ChangeState change;
     for (size_t attempt = 1;; ++attempt) {
       const size_t index = leader_index_;
-      const Duration remaining = deadline - runtime_.clock.Now();
       Result<Response> response =
-          co_await CallOnce(method, request, std::min(attempt_timeout, remaining));
+          co_await SendAttempt(method, request, change, deadline, attempt_timeout);
       if (!IsRetryable(GetStatus(response))) co_return response;
       failures.resize(channels_.size());
       // The deadline cuts the last attempt short, and that timeout explains nothing.
       if (failures[index].ok() || runtime_.clock.Now() < deadline)
         failures[index] = response.status();
-      CLEAT_CO_RETURN_IF_ERROR(CheckNotAllRejected(failures));
+      CLEAT_CO_RETURN_IF_ERROR(change.ExplainFailure(CheckNotAllRejected(failures)));
       if (attempt % channels_.size() == 0) co_await Sleep(runtime_.clock, kControllerRoundDelay);
-      if (runtime_.clock.Now() >= deadline) co_return MakeTimeoutError(total_timeout, failures);
+      if (runtime_.clock.Now() >= deadline) {
+        co_return change.ExplainFailure(MakeTimeoutError(total_timeout, failures));
+      }
     }
   }
 
@@ -75,6 +78,7 @@ class ControllerClient {
   // These two describe the controller that the next call goes to.
   const std::shared_ptr<Channel>& GetLeaderChannel() const { return channels_[leader_index_]; }
   const std::string& GetLeaderAddress() const { return addresses_[leader_index_]; }
+  Clock& GetClock() const { return runtime_.clock; }
   size_t GetControllerCount() const { return channels_.size(); }
   const std::vector<std::shared_ptr<Channel>>& GetChannels() const { return channels_; }
 
@@ -87,6 +91,49 @@ class ControllerClient {
   static Status MakeTimeoutError(Duration timeout, const std::vector<Status>& failures);
 
  private:
+  // What the attempts of one ChangeRequest share.
+  struct ChangeState {
+    // For an error that is not the leader's answer to the request.
+    Status ExplainFailure(const Status& status) const;
+
+    uint64_t command_token = 0;
+    bool is_sent = false;
+  };
+
+  template <typename Request, typename Response>
+  Task<Result<Response>> SendAttempt(Method<Request, Response> method, Request& request,
+                                     ChangeState& change, Instant deadline, Duration max_timeout) {
+    const auto get_timeout = [&] {
+      return std::clamp<Duration>(deadline - runtime_.clock.Now(), Duration(), max_timeout);
+    };
+    if constexpr (ChangeRequest<Request>) {
+      if (IsChange(request)) {
+        proto::BeginChangeRequest query;
+        if constexpr (requires { request.volume_id(); }) {
+          if (request.volume_id() == 0) query.set_volume_name(std::string(GetVolumeName(request)));
+        }
+        const Result<proto::BeginChangeResponse> begun =
+            co_await CallOnce(kBeginChange, std::move(query), get_timeout());
+        if (IsRetryable(begun.status())) co_return begun.status();
+        request.clear_ticket();
+        if (begun.ok()) {
+          if (change.command_token == 0) change.command_token = runtime_.random() | 1;
+          *request.mutable_ticket() = begun->ticket();
+          request.mutable_ticket()->set_command_token(change.command_token);
+          request.mutable_ticket()->set_timeout_ns(get_timeout() / 1ns);
+          if constexpr (requires { request.volume_id(); }) {
+            if (request.volume_id() == 0) request.set_volume_id(begun->volume_id());
+          }
+        } else if (!IsUnknownMethod(begun.status())) {  // Release 0.3.0 has no tickets.
+          co_return change.ExplainFailure(begun.status());
+        }
+        change.is_sent = true;
+      }
+    }
+    co_return co_await CallOnce(method, request, get_timeout());
+  }
+
+  static bool IsUnknownMethod(const Status& status);
   Status HandleFailure(size_t index, const Status& status);
 
   Runtime& runtime_;

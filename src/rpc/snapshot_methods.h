@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/units.h"
 #include "rpc/admin.pb.h"
 #include "rpc/snapshot.pb.h"
@@ -14,6 +16,20 @@ inline constexpr Duration kSnapshotTimeout = 20s;
 inline constexpr std::string_view kImportSnapshotName = "unfinished-import";
 // Has what a failed import wrote, while that is reverted.
 inline constexpr std::string_view kRevertedSnapshotName = "unfinished-import.reverted";
+
+inline bool IsImportSnapshotName(std::string_view name) {
+  return name.starts_with(kImportSnapshotName);
+}
+
+// Returns null if there is none. Release 0.3.0 could leave kRevertedSnapshotName on its own.
+inline const proto::Snapshot* FindImportGuard(
+    const google::protobuf::RepeatedPtrField<proto::Snapshot>& snapshots) {
+  auto guard = std::ranges::find(snapshots, kImportSnapshotName, &proto::Snapshot::name);
+  if (guard == snapshots.end()) {
+    guard = std::ranges::find_if(snapshots, IsImportSnapshotName, &proto::Snapshot::name);
+  }
+  return guard == snapshots.end() ? nullptr : &*guard;
+}
 
 // Answers once the snapshot is complete.
 inline constexpr Method<proto::CreateSnapshotRequest, proto::Snapshot> kCreateSnapshot{140,

@@ -44,6 +44,7 @@ METHODS = {
         **dict.fromkeys([80, 81, 82, 83, 85, 86, 87], ADMINISTRATORS),  # Other volume commands.
         **dict.fromkeys([140, 142], WRITERS),  # Create and delete a snapshot.
         141: READERS,  # List snapshots.
+        119: WRITERS,  # A ticket for a change.
         144: ADMINISTRATORS,  # Clone.
         116: READERS,  # Publish a reader's state.
         117: WRITERS,  # List those states.

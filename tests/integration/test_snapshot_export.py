@@ -108,7 +108,8 @@ def test_unfinished_import_is_replaced(shared_cluster, source, directory, is_kil
         if is_killed:
             importer.kill()
         for arguments in [("nbd", copy, "--read-only", "--socket", directory / "socket"),
-                          ("mkfs", copy, "--force"), ("snapshot", "create", copy, "other")]:
+                          ("mkfs", copy, "--force"), ("snapshot", "create", copy, "other"),
+                          ("volume", "resize", copy, "--size", "40GiB")]:
             assert "has not finished" in cluster.get_error(*arguments)
         assert "partly imported" in cluster.get_error(
             "snapshot", "delete", copy, "unfinished-import")
@@ -145,6 +146,18 @@ def test_stalled_import_keeps_its_successors_volume(shared_cluster, source):
         cluster.run("snapshot", "import", source.full, copy)
     assert importer.returncode == 1
     assert read_contents(cluster, copy) == source.first
+
+
+def test_snapshot_keeps_its_size_in_larger_volume(shared_cluster, source):
+    """K672."""
+    cluster = shared_cluster
+    copy = cluster.create_volume(f"{source.volume}-copy", "40GiB")
+    for path in (source.full, source.incremental):
+        cluster.run("snapshot", "import", path, copy)
+    snapshots = cluster.get_report("snapshot", "list", copy)["snapshots"]
+    assert [int(snapshot["size_bytes"]) for snapshot in snapshots] == [20 * GIB, 30 * GIB]
+    assert read_contents(cluster, f"{copy}@first") == source.first
+    assert read_contents(cluster, copy) == source.second
 
 
 def test_invalid_exports_and_imports(shared_cluster, source, directory):

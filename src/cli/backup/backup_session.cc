@@ -13,28 +13,38 @@ Result<BackupSession> BackupSession::Open(const GlobalOptions& global, std::stri
 }
 
 Result<proto::SnapshotList> BackupSession::FetchSnapshots() {
-  return Run(
-      [this] { return ListSnapshots(GetControllers(), volume_name_, kDefaultRequestTimeout); });
+  const auto fetch = [this] {
+    return ListSnapshots(GetControllers(), volume_name_, kDefaultRequestTimeout);
+  };
+  CLEAT_ASSIGN_OR_RETURN(proto::SnapshotList list, Run(fetch));
+  if (volume_id_ != 0 && list.volume_id() != volume_id_) {
+    return Status(StatusCode::kNotFound, "volume {} was deleted, and its name has been reused",
+                  volume_name_);
+  }
+  PinVolume(list.volume_id());
+  return list;
 }
 
 Result<LoopPointer<Volume>> BackupSession::OpenSnapshot(std::string_view name) {
-  return OpenVolume(fmt::format("{}@{}", volume_name_, name), AccessMode::kReader);
+  return OpenVolume(fmt::format("{}@{}", volume_name_, name), AccessMode::kReader, {{volume_id_}});
 }
 
-Result<LoopPointer<Volume>> BackupSession::OpenAsImporter() {
-  return OpenVolume(volume_name_, AccessMode::kImporter);
+Result<LoopPointer<Volume>> BackupSession::OpenListedSnapshot(const proto::Snapshot& snapshot) {
+  CLEAT_ASSIGN_OR_RETURN(auto volume, OpenSnapshot(snapshot.name()));
+  if (volume->GetSnapshot()->id == snapshot.snapshot_id()) return volume;
+  return Status(StatusCode::kNotFound, "snapshot {}@{} was deleted", volume_name_, snapshot.name());
 }
 
-Status BackupSession::RemoveSnapshot(const proto::Snapshot& snapshot, uint64_t volume_id) {
-  client_->WaitForCloseReports();
-  proto::DeleteSnapshotRequest request;
-  request.set_volume_id(volume_id);
-  request.set_snapshot_id(snapshot.snapshot_id());
-  return Call(kDeleteSnapshot, request).status();
+Result<LoopPointer<Volume>> BackupSession::OpenAsImporter(const proto::ImportClaim& claim) {
+  return OpenVolume(volume_name_, AccessMode::kImporter,
+                    {{volume_id_}, claim.writer_epoch(), claim.guard_identity()});
 }
 
-Result<LoopPointer<Volume>> BackupSession::OpenVolume(const std::string& name, AccessMode mode) {
-  CLEAT_ASSIGN_OR_RETURN(auto volume, client_->OpenVolume(name, mode, kDefaultRequestTimeout));
+Result<LoopPointer<Volume>> BackupSession::OpenVolume(const std::string& name, AccessMode mode,
+                                                      OpenCondition condition) {
+  CLEAT_ASSIGN_OR_RETURN(auto volume,
+                         client_->OpenVolume(name, mode, kDefaultRequestTimeout, condition));
+  PinVolume(volume->GetId().value);
   return Adopt(std::move(volume));
 }
 

@@ -24,11 +24,15 @@ class BackupSession {
   static Result<BackupSession> Open(const GlobalOptions& global, std::string volume_name);
 
   const std::string& GetVolumeName() const { return volume_name_; }
+  // Zero until a request has found the volume. No later one reaches another volume of that name.
+  uint64_t GetVolumeId() const { return volume_id_; }
+  void PinVolume(uint64_t volume_id) { volume_id_ = volume_id; }
   Result<proto::SnapshotList> FetchSnapshots();
   Result<LoopPointer<Volume>> OpenSnapshot(std::string_view name);
-  Result<LoopPointer<Volume>> OpenAsImporter();
-  // Also waits until the controller knows of the volumes closed so far.
-  Status RemoveSnapshot(const proto::Snapshot& snapshot, uint64_t volume_id);
+  // Fails with kNotFound if its name has gone to another snapshot.
+  Result<LoopPointer<Volume>> OpenListedSnapshot(const proto::Snapshot& snapshot);
+  Result<LoopPointer<Volume>> OpenAsImporter(const proto::ImportClaim& claim);
+  void WaitForCloseReports() { client_->WaitForCloseReports(); }
 
   // `start` returns a Task, and runs on the I/O thread.
   auto Run(auto start) { return RunTaskAndWait(client_->GetIoThread(), std::move(start)); }
@@ -49,7 +53,8 @@ class BackupSession {
       : client_(std::move(client)), volume_name_(std::move(volume_name)) {}
 
   ControllerClient& GetControllers() { return client_->GetClient().GetControllers(); }
-  Result<LoopPointer<Volume>> OpenVolume(const std::string& name, AccessMode mode);
+  Result<LoopPointer<Volume>> OpenVolume(const std::string& name, AccessMode mode,
+                                         OpenCondition condition);
 
   template <typename T>
   LoopPointer<T> Adopt(std::unique_ptr<T> object) {
@@ -60,6 +65,7 @@ class BackupSession {
 
   std::unique_ptr<ClientThread> client_;
   std::string volume_name_;
+  uint64_t volume_id_ = 0;
 };
 
 }  // namespace cleat::backup

@@ -54,7 +54,8 @@ SnapshotLabel GetLabel(const Volume* snapshot) {
 
 Status WriteChanges(BackupSession& session, SnapshotPair pair, StreamWriter& stream,
                     TransferProgress& progress) {
-  const auto reader = session.Construct<ChangeReader>(pair, pair.snapshot);
+  ProgressTracker tracker;
+  const auto reader = session.Construct<ChangeReader>(pair, pair.snapshot, tracker);
   for (;;) {
     CLEAT_ASSIGN_OR_RETURN(const auto batch, session.Run([&] { return reader->ReadBatch(); }));
     if (batch.empty()) return stream.WriteEnd();

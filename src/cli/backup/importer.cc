@@ -3,11 +3,13 @@
 #include <ctime>
 
 #include "backup/extent_writer.h"
-#include "base/parse.h"
 #include "cli/admin_session.h"
 
 namespace cleat::backup {
 namespace {
+
+// Another import, or the late request of a killed one, has preceded each but the last.
+constexpr int kMaxImportAttempts = 8;
 
 template <typename Field>
 const proto::Snapshot* FindListedSnapshot(const proto::SnapshotList& list, Field field,
@@ -16,75 +18,124 @@ const proto::Snapshot* FindListedSnapshot(const proto::SnapshotList& list, Field
   return snapshot == list.snapshots().end() ? nullptr : &*snapshot;
 }
 
-SnapshotLabel MakeTemporaryLabel(std::string_view name) {
-  return {std::string(name), GenerateRequestToken()};
+int CountOrdinarySnapshots(const proto::SnapshotList& list) {
+  return static_cast<int>(std::ranges::count_if(list.snapshots(), std::not_fn(IsImportSnapshotName),
+                                                &proto::Snapshot::name));
 }
 
-Status MakeTakeoverError() {
-  return {StatusCode::kFenced, "another import has taken over the volume"};
-}
-
-// Calls `clean_up` after an error, unless another import has taken over the volume.
-Status HandleImportResult(const Status& status, const std::function<Status()>& clean_up) {
-  if (status.ok() || status.code() == StatusCode::kFenced) return status;
-  const Status cleanup = clean_up();
-  if (cleanup.ok()) return {status.code(), "{}; the import was cancelled", status};
-  if (cleanup.code() == StatusCode::kFenced) return cleanup.WithContext(status.message());
-  return {status.code(), "{}. The import could not be cancelled, so repeat it: {}", status,
-          cleanup};
+// Returns the snapshot that an import has completed under `guard`, if any.
+const proto::Snapshot* FindImportedSnapshot(const proto::SnapshotList& list,
+                                            const proto::Snapshot& guard) {
+  const proto::Snapshot* imported = nullptr;
+  for (const proto::Snapshot& snapshot : list.snapshots()) {
+    if (snapshot.snapshot_id() > guard.snapshot_id() && !IsImportSnapshotName(snapshot.name())) {
+      imported = &snapshot;
+    }
+  }
+  return imported;
 }
 
 }  // namespace
 
 Status Importer::Run() {
-  if (header_.snapshot.name.starts_with(kImportSnapshotName)) {
+  if (IsImportSnapshotName(header_.snapshot.name)) {
     return {StatusCode::kInvalidArgument, "the snapshot name {} is reserved",
             header_.snapshot.name};
   }
-  Status status = session_.FetchSnapshots().status();
-  if (status.ok()) return ImportIntoExistingVolume();
-  if (status.code() != StatusCode::kNotFound) return status;
-  if (!header_.IsIncremental()) return ImportIntoNewVolume();
-  return status.WithContext(
-      fmt::format("the stream has only the changes since {}", header_.base.name));
+  for (int attempt = 0; attempt < kMaxImportAttempts; ++attempt) {
+    CLEAT_ASSIGN_OR_RETURN(const bool is_imported, TryImport());
+    if (is_imported) return {};
+  }
+  return {StatusCode::kConflict, "other commands keep changing volume {}",
+          session_.GetVolumeName()};
 }
 
-Status Importer::ImportIntoNewVolume() {
-  proto::CreateVolumeRequest creation;
-  creation.set_name(session_.GetVolumeName());
-  creation.set_size_bytes(header_.size_bytes);
-  creation.set_request_token(GenerateRequestToken());
-  CLEAT_ASSIGN_OR_RETURN(const auto volume, session_.Call(kCreateVolume, creation));
-  const auto guard = TakeSnapshot(MakeTemporaryLabel(kImportSnapshotName), nullptr);
-  if (!guard.ok())
-    return HandleImportResult(guard.status(), [&] { return DeleteOwnVolume(volume); });
-  guard_id_ = guard->snapshot_id();
-  CLEAT_RETURN_IF_ERROR(HandleImportResult(ApplyStream(), [&] {
-    return writer_epoch_ == 0 ? RevertUnfinishedImport() : DeleteOwnVolume(volume);
-  }));
-  return session_.RemoveSnapshot(*guard, volume.volume_id());
+Result<bool> Importer::TryImport() {
+  const Result<proto::SnapshotList> list = FetchSnapshots();
+  if (list.status().code() == StatusCode::kNotFound && session_.GetVolumeId() == 0) {
+    if (!header_.IsIncremental()) return CreateVolume();
+    return list.status().WithContext(
+        fmt::format("the stream has only the changes since {}", header_.base.name));
+  }
+  if (!list.ok()) return has_created_volume_ ? FinishImport(list.status()) : list.status();
+  const proto::Snapshot* guard = FindImportGuard(list->snapshots());
+  keeps_guard_ =
+      CountOrdinarySnapshots(*list) == 0 && (guard != nullptr || list->is_awaiting_import());
+  has_opened_ = false;
+  claim_.set_writer_epoch(list->writer_epoch());
+  if (guard == nullptr) {
+    has_created_volume_ &= list->is_awaiting_import();
+    return ImportUnderNewGuard(*list);
+  }
+  has_created_volume_ = false;
+  guard_ = *guard;
+  claim_.set_guard_identity(guard_.identity());
+  return TakeOverImport(*list);
 }
 
-Status Importer::DeleteOwnVolume(const proto::VolumeSummary& volume) {
-  proto::DeleteVolumeRequest request;
-  request.set_name(volume.name());
-  request.set_volume_id(volume.volume_id());
-  request.set_writer_epoch(writer_epoch_);
-  request.set_force(true);
+Result<bool> Importer::CreateVolume() {
+  proto::CreateVolumeRequest request;
+  request.set_name(session_.GetVolumeName());
+  request.set_size_bytes(header_.size_bytes);
   request.set_request_token(GenerateRequestToken());
-  return session_.Call(kDeleteVolume, request).status();
+  request.set_is_import_target(true);
+  const Result<proto::VolumeSummary> volume = session_.Call(kCreateVolume, request);
+  if (volume.status().code() == StatusCode::kAlreadyExists) return false;
+  CLEAT_RETURN_IF_ERROR(volume);
+  session_.PinVolume(volume->volume_id());
+  has_created_volume_ = true;
+  return false;
 }
 
-Status Importer::ImportIntoExistingVolume() {
-  CLEAT_RETURN_IF_ERROR(RevertUnfinishedImport());
-  CLEAT_ASSIGN_OR_RETURN(const proto::SnapshotList list, session_.FetchSnapshots());
+Result<bool> Importer::ImportUnderNewGuard(const proto::SnapshotList& list) {
   CLEAT_RETURN_IF_ERROR(CheckTarget(list));
-  CLEAT_ASSIGN_OR_RETURN(const auto guard,
-                         TakeSnapshot(MakeTemporaryLabel(kImportSnapshotName), nullptr));
-  guard_id_ = guard.snapshot_id();
-  CLEAT_RETURN_IF_ERROR(
-      HandleImportResult(ApplyStream(), [this] { return RevertUnfinishedImport(); }));
-  return session_.RemoveSnapshot(guard, list.volume_id());
+  claim_.set_guard_identity(GenerateRequestToken());
+  const Result<proto::Snapshot> guard =
+      TakeSnapshot({std::string(kImportSnapshotName), claim_.guard_identity()});
+  if (guard.status().code() == StatusCode::kAlreadyExists) return false;
+  if (!guard.ok()) return has_created_volume_ ? FinishImport(guard.status()) : guard.status();
+  guard_ = *guard;
+  Status status = CheckUnchangedSinceBase(list, guard_);
+  if (status.ok()) status = ReopenVolume();
+  if (status.code() == StatusCode::kFenced) return false;
+  CLEAT_RETURN_IF_ERROR(FinishImport(status.ok() ? ApplyStream() : status));
+  return true;
+}
+
+Result<bool> Importer::TakeOverImport(const proto::SnapshotList& list) {
+  // An import that is refused must not end the running one.
+  const proto::Snapshot* imported = FindImportedSnapshot(list, guard_);
+  if (!IsStreamSnapshot(imported)) {
+    CLEAT_RETURN_IF_ERROR(CheckTarget(list));
+    CLEAT_RETURN_IF_ERROR(CheckUnchangedSinceBase(list, imported != nullptr ? *imported : guard_));
+  }
+  const Status status = ReopenVolume();
+  if (status.code() == StatusCode::kFenced) return false;
+  CLEAT_RETURN_IF_ERROR(status);
+  CLEAT_ASSIGN_OR_RETURN(const proto::SnapshotList current_list, FetchSnapshots());
+  if (const proto::Snapshot* current = FindImportedSnapshot(current_list, guard_)) {
+    CLEAT_RETURN_IF_ERROR(DeleteGuard());
+    return IsStreamSnapshot(current);
+  }
+  CLEAT_RETURN_IF_ERROR(RevertToGuard(current_list));
+  if (imported != nullptr) return false;  // It was deleted, so the checks were of other contents.
+  CLEAT_RETURN_IF_ERROR(FinishImport(ApplyStream()));
+  return true;
+}
+
+Result<proto::SnapshotList> Importer::FetchSnapshots() {
+  CLEAT_ASSIGN_OR_RETURN(proto::SnapshotList list, session_.FetchSnapshots());
+  if (!list.has_writer_epoch()) {
+    return Status(StatusCode::kUnsupportedVersion,
+                  "an import needs controllers of release 0.4.0 or later");
+  }
+  if (list.is_incomplete()) {
+    return Status(StatusCode::kUnavailable,
+                  "not all chunks of restored volume {} have reported their snapshots; see `cleat "
+                  "status`",
+                  session_.GetVolumeName());
+  }
+  return list;
 }
 
 Status Importer::CheckTarget(const proto::SnapshotList& list) {
@@ -92,8 +143,7 @@ Status Importer::CheckTarget(const proto::SnapshotList& list) {
   if (const auto* snapshot =
           FindListedSnapshot(list, &proto::Snapshot::name, header_.snapshot.name)) {
     return {StatusCode::kAlreadyExists, "snapshot {}@{} already exists, and is {}the stream's",
-            name, snapshot->name(),
-            snapshot->identity() == header_.snapshot.identity ? "" : "not "};
+            name, snapshot->name(), IsStreamSnapshot(snapshot) ? "" : "not "};
   }
   if (header_.IsIncremental() &&
       !FindListedSnapshot(list, &proto::Snapshot::identity, header_.base.identity)) {
@@ -102,61 +152,67 @@ Status Importer::CheckTarget(const proto::SnapshotList& list) {
             "volume {} lacks",
             header_.base.name, header_.base.identity, name};
   }
-  if (list.snapshots_size() + 2 > kMaxSnapshotsPerVolume) {
+  if (const int count = CountOrdinarySnapshots(list); count + 2 > kMaxSnapshotsPerVolume) {
     return {StatusCode::kTooLarge,
-            "volume {} has {} of at most {} snapshots, and an import needs two more", name,
-            list.snapshots_size(), kMaxSnapshotsPerVolume};
+            "volume {} has {} of at most {} snapshots, and an import needs two more", name, count,
+            kMaxSnapshotsPerVolume};
   }
   return {};
 }
 
-Status Importer::CheckUnchangedSinceBase(const proto::SnapshotList& list) {
-  const std::string& name = session_.GetVolumeName();
-  CLEAT_ASSIGN_OR_RETURN(const auto current, session_.OpenSnapshot(kImportSnapshotName));
-  if (current->GetSnapshot()->id != guard_id_) return MakeTakeoverError();
-  if (const uint64_t size = current->GetSnapshot()->size_bytes; size > header_.size_bytes) {
-    return {StatusCode::kConflict, "volume {} has {}, which exceeds the stream's {}", name,
-            FormatSize(size), FormatSize(header_.size_bytes)};
-  }
+Status Importer::CheckUnchangedSinceBase(const proto::SnapshotList& list,
+                                         const proto::Snapshot& current) {
   LoopPointer<Volume> base;
   if (header_.IsIncremental()) {
     const auto* listed =
         FindListedSnapshot(list, &proto::Snapshot::identity, header_.base.identity);
-    if (listed == nullptr)
-      return {StatusCode::kNotFound, "the stream's base has just been deleted"};
-    CLEAT_ASSIGN_OR_RETURN(base, session_.OpenSnapshot(listed->name()));
+    if (listed->snapshot_id() == current.snapshot_id()) return {};
+    CLEAT_ASSIGN_OR_RETURN(base, session_.OpenListedSnapshot(*listed));
   }
+  CLEAT_ASSIGN_OR_RETURN(const auto snapshot, session_.OpenListedSnapshot(current));
   CLEAT_ASSIGN_OR_RETURN(const bool is_unchanged,
-                         session_.Run([&] { return HaveEqualContents({base.get(), *current}); }));
+                         session_.Run([&] { return HaveEqualContents({base.get(), *snapshot}); }));
   if (is_unchanged) return {};
-  return {StatusCode::kConflict, "volume {} {}; import into a new volume", name,
+  return {StatusCode::kConflict, "volume {} {}; import into a new volume", session_.GetVolumeName(),
           base ? "has changed since snapshot " + header_.base.name : "is not empty"};
 }
 
-Status Importer::ApplyStream() {
-  CLEAT_ASSIGN_OR_RETURN(const proto::SnapshotList list, session_.FetchSnapshots());
-  CLEAT_ASSIGN_OR_RETURN(const auto volume, session_.OpenAsImporter());
-  CLEAT_RETURN_IF_ERROR(CheckUnchangedSinceBase(list));
-  writer_epoch_ = volume->GetWriterEpoch();
-  if (session_.Run([&] { return MakeCompletedTask(volume->GetSizeBytes()); }) <
-      header_.size_bytes) {
-    proto::ResizeVolumeRequest resize;
-    resize.set_name(session_.GetVolumeName());
-    resize.set_size_bytes(header_.size_bytes);
-    CLEAT_RETURN_IF_ERROR(session_.Call(kResizeVolume, resize));
-  }
-  CLEAT_RETURN_IF_ERROR(WriteExtents(*volume));
-  return TakeSnapshot(header_.snapshot, volume.get()).status();
+bool Importer::IsStreamSnapshot(const proto::Snapshot* snapshot) const {
+  return snapshot != nullptr && snapshot->identity() == header_.snapshot.identity;
 }
 
-Status Importer::WriteExtents(Volume& volume) {
-  const auto writer = session_.Construct<ExtentWriter>(volume);
+Status Importer::ReopenVolume() {
+  volume_.reset();
+  has_opened_ = true;
+  CLEAT_ASSIGN_OR_RETURN(volume_, session_.OpenAsImporter(claim_));
+  claim_.set_writer_epoch(volume_->GetWriterEpoch());
+  return {};
+}
+
+Status Importer::ApplyStream() {
+  CLEAT_RETURN_IF_ERROR(WriteExtents());
+  return TakeSnapshot(header_.snapshot).status();
+}
+
+// A volume cannot shrink, so it grows only once the stream has data for the new part, or has ended.
+Status Importer::WriteExtents() {
+  uint64_t size_bytes = session_.Run([&] { return MakeCompletedTask(volume_->GetSizeBytes()); });
+  // Finds out now whether the credential permits it.
+  if (size_bytes < header_.size_bytes) CLEAT_RETURN_IF_ERROR(GrowVolume(size_bytes));
+  ProgressTracker tracker;
+  const auto writer = session_.Construct<ExtentWriter>(*volume_, tracker);
   std::vector<Extent> batch;
   for (uint64_t batch_bytes = 0;;) {
-    CLEAT_ASSIGN_OR_RETURN(const std::optional<Extent> extent, stream_.ReadExtent());
+    CLEAT_ASSIGN_OR_RETURN(std::optional<Extent> extent, stream_.ReadExtent());
+    if (size_bytes < header_.size_bytes &&
+        (!extent || (!extent->IsHole() && extent->range.end() > size_bytes))) {
+      size_bytes = header_.size_bytes;
+      CLEAT_RETURN_IF_ERROR(GrowVolume(size_bytes));
+    }
     if (extent) {
       progress_.AddExtent(*extent);
-      batch.push_back(*extent);
+      extent->range = extent->range.Intersect({0, size_bytes});
+      if (!extent->range.empty()) batch.push_back(*extent);
       batch_bytes += extent->data.size();
       if (batch_bytes < kMaxBatchBytes && batch.size() < kMaxBatchExtents) continue;
     }
@@ -167,45 +223,107 @@ Status Importer::WriteExtents(Volume& volume) {
   }
 }
 
-Status Importer::RevertUnfinishedImport() {
-  CLEAT_ASSIGN_OR_RETURN(const proto::SnapshotList list, session_.FetchSnapshots());
-  const auto* guard = FindListedSnapshot(list, &proto::Snapshot::name, kImportSnapshotName);
-  if (guard == nullptr) return guard_id_ == 0 ? Status() : MakeTakeoverError();
-  if (guard_id_ != 0 && guard->snapshot_id() != guard_id_) return MakeTakeoverError();
-  // The open fences the writes that the failed import still has in progress.
-  CLEAT_ASSIGN_OR_RETURN(auto volume, session_.OpenAsImporter());
-  if (const auto* leftover =
-          FindListedSnapshot(list, &proto::Snapshot::name, kRevertedSnapshotName)) {
-    CLEAT_RETURN_IF_ERROR(session_.RemoveSnapshot(*leftover, list.volume_id()));
-  }
-  CLEAT_ASSIGN_OR_RETURN(const auto reverted,
-                         TakeSnapshot(MakeTemporaryLabel(kRevertedSnapshotName), volume.get()));
-  // Its predecessor is the imported snapshot if the import got that far, and otherwise the guard.
-  CLEAT_ASSIGN_OR_RETURN(const proto::SnapshotList current_list, session_.FetchSnapshots());
-  const proto::Snapshot* predecessor = guard;
-  for (const proto::Snapshot& snapshot : current_list.snapshots()) {
-    if (snapshot.snapshot_id() > predecessor->snapshot_id() &&
-        snapshot.snapshot_id() < reverted.snapshot_id())
-      predecessor = &snapshot;
-  }
-  CLEAT_ASSIGN_OR_RETURN(const auto target, session_.OpenSnapshot(predecessor->name()));
-  CLEAT_ASSIGN_OR_RETURN(const auto current, session_.OpenSnapshot(kRevertedSnapshotName));
-  CLEAT_RETURN_IF_ERROR(
-      session_.Run([&] { return RevertChanges({target.get(), *current}, *volume); }));
-  volume.reset();
-  CLEAT_RETURN_IF_ERROR(session_.RemoveSnapshot(reverted, list.volume_id()));
-  return session_.RemoveSnapshot(*guard, list.volume_id());
+Status Importer::GrowVolume(uint64_t size_bytes) {
+  proto::ResizeVolumeRequest request;
+  request.set_name(session_.GetVolumeName());
+  request.set_volume_id(session_.GetVolumeId());
+  request.set_size_bytes(size_bytes);
+  *request.mutable_import_claim() = claim_;
+  return session_.Call(kResizeVolume, request).status();
 }
 
-Result<proto::Snapshot> Importer::TakeSnapshot(const SnapshotLabel& label, const Volume* importer) {
+Status Importer::FinishImport(const Status& status) {
+  if (status.ok()) return DeleteGuard();
+  if (status.code() == StatusCode::kFenced) return status;
+  const Result<bool> is_imported = CancelImport();
+  if (is_imported.status().code() == StatusCode::kFenced) {
+    return is_imported.status().WithContext(status.message());
+  }
+  if (!is_imported.ok()) {
+    return {status.code(), "{}. The import could not be cancelled, so repeat it: {}", status,
+            is_imported.status()};
+  }
+  if (*is_imported) return {};
+  return {status.code(), "{}; the import was cancelled{}", status,
+          keeps_guard_ && !has_created_volume_
+              ? ", and the volume stays locked until an import succeeds"
+              : ""};
+}
+
+Result<bool> Importer::CancelImport() {
+  if (has_created_volume_) {
+    CLEAT_RETURN_IF_ERROR(DeleteOwnVolume());
+    return false;
+  }
+  const proto::Snapshot* imported = nullptr;
+  proto::SnapshotList list;
+  if (has_opened_) {
+    CLEAT_RETURN_IF_ERROR(ReopenVolume());
+    CLEAT_ASSIGN_OR_RETURN(list, FetchSnapshots());
+    imported = FindImportedSnapshot(list, guard_);
+    if (imported == nullptr) CLEAT_RETURN_IF_ERROR(RevertToGuard(list));
+  }
+  if (imported != nullptr || !keeps_guard_) CLEAT_RETURN_IF_ERROR(DeleteGuard());
+  return IsStreamSnapshot(imported);
+}
+
+// The temporary snapshot only lists the changes. It would keep their blocks on a full disk, so it
+// is deleted before the first write. After a crash, the next one lists them all again.
+Status Importer::RevertToGuard(const proto::SnapshotList& list) {
+  for (const proto::Snapshot& leftover : list.snapshots()) {
+    if (IsImportSnapshotName(leftover.name()) && leftover.snapshot_id() != guard_.snapshot_id()) {
+      CLEAT_RETURN_IF_ERROR(DeleteSnapshot(leftover));
+    }
+  }
+  CLEAT_ASSIGN_OR_RETURN(const auto guard, session_.OpenListedSnapshot(guard_));
+  CLEAT_ASSIGN_OR_RETURN(const proto::Snapshot temporary,
+                         TakeSnapshot({guard_.name() + ".reverted", GenerateRequestToken()}));
+  CLEAT_ASSIGN_OR_RETURN(auto current, session_.OpenListedSnapshot(temporary));
+  CLEAT_ASSIGN_OR_RETURN(std::deque<ChangedRange> changes,
+                         session_.Run([&] { return ListAllChanges({guard.get(), *current}); }));
+  current.reset();
+  CLEAT_RETURN_IF_ERROR(DeleteSnapshot(temporary));
+  return session_.Run([&] { return RevertChanges(std::move(changes), *guard, *volume_); });
+}
+
+Status Importer::DeleteOwnVolume() {
+  volume_.reset();
+  proto::DeleteVolumeRequest request;
+  request.set_name(session_.GetVolumeName());
+  request.set_volume_id(session_.GetVolumeId());
+  request.set_writer_epoch(claim_.writer_epoch());
+  request.set_force(true);
+  request.set_request_token(GenerateRequestToken());
+  return session_.Call(kDeleteVolume, request).status();
+}
+
+Result<proto::Snapshot> Importer::TakeSnapshot(const SnapshotLabel& label) {
   proto::CreateSnapshotRequest request;
   request.set_volume_name(session_.GetVolumeName());
+  request.set_volume_id(session_.GetVolumeId());
   request.set_name(label.name);
   request.set_identity(label.identity);
-  request.set_creation_time_seconds(label == header_.snapshot ? header_.creation_time_seconds
-                                                              : std::time(nullptr));
-  request.set_importer_epoch(importer == nullptr ? 0 : importer->GetWriterEpoch());
+  request.set_creation_time_seconds(std::time(nullptr));
+  if (label == header_.snapshot) {
+    request.set_creation_time_seconds(header_.creation_time_seconds);
+    request.set_imported_size_bytes(header_.size_bytes);
+  }
+  *request.mutable_import_claim() = claim_;
   return session_.Call(kCreateSnapshot, request);
+}
+
+Status Importer::DeleteSnapshot(const proto::Snapshot& snapshot) {
+  proto::DeleteSnapshotRequest request;
+  request.set_volume_id(session_.GetVolumeId());
+  request.set_snapshot_id(snapshot.snapshot_id());
+  *request.mutable_import_claim() = claim_;
+  return session_.Call(kDeleteSnapshot, request).status();
+}
+
+Status Importer::DeleteGuard() {
+  volume_.reset();
+  session_.WaitForCloseReports();
+  return DeleteSnapshot(guard_);
 }
 
 }  // namespace cleat::backup

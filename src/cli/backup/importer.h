@@ -8,8 +8,9 @@ namespace cleat::backup {
 
 // Applies a stream to a volume, fully or not at all.
 //
-// It first takes the snapshot kImportSnapshotName, which keeps all other clients out until it is
-// deleted. After a failure, this import or the next one reverts the volume to its newest snapshot.
+// It first takes a guard (controller/snapshots/import_guard.h), or takes over that of an unfinished
+// import. After a failure, this import or the next one reverts the volume to the guard's contents.
+// Nothing writes under a guard that precedes a snapshot: that import has only to delete it.
 class Importer {
  public:
   // `stream` has returned `header`.
@@ -20,23 +21,41 @@ class Importer {
   Status Run();
 
  private:
-  Status ImportIntoNewVolume();
-  Status DeleteOwnVolume(const proto::VolumeSummary& volume);
-  Status ImportIntoExistingVolume();
+  // Each returns false if the volume must be examined again.
+  Result<bool> TryImport();
+  Result<bool> CreateVolume();
+  Result<bool> ImportUnderNewGuard(const proto::SnapshotList& list);
+  Result<bool> TakeOverImport(const proto::SnapshotList& list);
+
+  Result<proto::SnapshotList> FetchSnapshots();
   Status CheckTarget(const proto::SnapshotList& list);
-  Status CheckUnchangedSinceBase(const proto::SnapshotList& list);
+  Status CheckUnchangedSinceBase(const proto::SnapshotList& list, const proto::Snapshot& current);
+  bool IsStreamSnapshot(const proto::Snapshot* snapshot) const;
+  // Fences earlier importers, and this one's own writes in progress.
+  Status ReopenVolume();
   Status ApplyStream();
-  Status WriteExtents(Volume& volume);
-  Status RevertUnfinishedImport();
-  // `importer` is null only for kImportSnapshotName.
-  Result<proto::Snapshot> TakeSnapshot(const SnapshotLabel& label, const Volume* importer);
+  Status WriteExtents();
+  Status GrowVolume(uint64_t size_bytes);
+  // Deletes the guard after a success, and cancels the import after a failure.
+  Status FinishImport(const Status& status);
+  // Returns whether the stream's snapshot exists after all.
+  Result<bool> CancelImport();
+  Status RevertToGuard(const proto::SnapshotList& list);
+  Status DeleteOwnVolume();
+  Result<proto::Snapshot> TakeSnapshot(const SnapshotLabel& label);
+  Status DeleteSnapshot(const proto::Snapshot& snapshot);
+  Status DeleteGuard();
 
   BackupSession& session_;
   StreamReader& stream_;
   const StreamHeader& header_;
   TransferProgress& progress_;
-  SnapshotId guard_id_ = 0;       // Of this import's kImportSnapshotName.
-  WriterEpoch writer_epoch_ = 0;  // Set once the volume is known to have no data beyond the base.
+  bool has_created_volume_ = false;
+  bool keeps_guard_ = false;  // The volume has never had complete contents.
+  bool has_opened_ = false;   // Under `guard_`.
+  proto::Snapshot guard_;
+  proto::ImportClaim claim_;
+  LoopPointer<Volume> volume_;
 };
 
 }  // namespace cleat::backup

@@ -72,17 +72,17 @@ Task<Result<VolumeId>> CloneService::StoreClone(const proto::CloneVolumeRequest&
   ClusterState& state = context_.state;
   const Semaphore::Permit lock = co_await state.cluster.write_lock.Acquire();
   CLEAT_CO_RETURN_IF_ERROR(context_.CheckCanChangeMetadata());
-  if (const VolumeState* existing = state.FindVolumeByName(request.clone_name())) {
-    if (existing->record.creation_token() == request.request_token()) co_return existing->GetId();
-    co_return Status(StatusCode::kAlreadyExists, "volume {} already exists", request.clone_name());
+  if (auto earlier = FindEarlierCreation(state, request.clone_name(), request.request_token())) {
+    co_return *std::move(earlier);
   }
   CLEAT_CO_RETURN_IF_ERROR(CheckNoFailure(request.request_token()));
   CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* source,
                             FindPermittedVolume(state, request.volume_name(), peer));
+  CLEAT_CO_RETURN_IF_ERROR(CheckVolumeId(source->record, request.volume_id()));
   CLEAT_CO_ASSIGN_OR_RETURN(const proto::Snapshot snapshot,
                             FindCompleteSnapshot(source->record, request.snapshot_name()));
   // X12. A forced recovery keeps a guard, even if it has lost writes.
-  if (snapshot.name().starts_with(kImportSnapshotName)) {
+  if (IsImportSnapshotName(snapshot.name())) {
     co_return Status(StatusCode::kInvalidArgument,
                      "snapshot {}@{} belongs to an import, and cannot be cloned",
                      request.volume_name(), snapshot.name());

@@ -18,7 +18,7 @@ bool IsLost(const proto::VolumeRecord& volume, SnapshotId id) {
 }
 
 bool IsImportGuard(const proto::Snapshot& snapshot) {
-  return snapshot.name().starts_with(kImportSnapshotName);
+  return IsImportSnapshotName(snapshot.name());
 }
 
 // X11. A snapshot without a description was never acknowledged, and has the present size (X7).
@@ -135,8 +135,11 @@ void ApplyReportedSnapshots(proto::VolumeRecord& volume, const SnapshotTable& re
     RemoveSnapshots(volume, marker.GetDeletedSnapshots());
   }
   if (const SnapshotId id = GetPendingSnapshotId(volume); id != 0) {
-    volume.mutable_snapshots()->rbegin()->set_size_bytes(
-        FindDescription(volume, reported, id).size_bytes);
+    proto::Snapshot& pending = *volume.mutable_snapshots()->rbegin();
+    pending.set_size_bytes(pending.imported_size_bytes() != 0
+                               ? pending.imported_size_bytes()
+                               : FindDescription(volume, reported, id).size_bytes);
+    pending.clear_imported_size_bytes();
   }
   IdSet intact_ids;
   for (const SnapshotIdRange& ids : reported.ListLiveIds()) {

@@ -1,5 +1,6 @@
 #include "controller/snapshots/snapshot_service.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "controller/snapshots/import_guard.h"
@@ -13,6 +14,7 @@ namespace {
 // Shorter than a client's attempt, so that no snapshot begins after its requester has given up.
 constexpr Duration kSnapshotStartTimeout = 1500ms;
 constexpr Duration kSnapshotPollInterval = 2ms;
+constexpr int kMaxDeletedIdentities = 32;
 
 Status MakeVolumeDeletedError() { return {StatusCode::kNotFound, "the volume was deleted"}; }
 
@@ -20,6 +22,29 @@ Status MakeNotCreatedError(const proto::CreateSnapshotRequest& request,
                            const SnapshotMarker& marker) {
   return {StatusCode::kCancelled, "snapshot {}@{} was not created: {}", request.volume_name(),
           request.name(), marker.DescribeDelay()};
+}
+
+// Returns the ID that an earlier attempt has stored, or zero if the request may add its snapshot
+// once none is pending. Checks the claim first: two imports of one stream share its identity.
+Result<SnapshotId> FindEarlierAttempt(const VolumeState& volume,
+                                      const proto::CreateSnapshotRequest& request) {
+  const proto::Snapshot* existing = FindSnapshot(volume.record, request.name());
+  const bool is_own = existing != nullptr && existing->identity() == request.identity();
+  if (!is_own || request.has_import_claim()) {
+    CLEAT_RETURN_IF_ERROR(CheckImportAllowsSnapshot(volume.record, request));
+  }
+  if (is_own) return existing->snapshot_id();
+  if (existing != nullptr && !IsPending(*existing)) {
+    return Status(StatusCode::kAlreadyExists, "snapshot {}@{} already exists",
+                  request.volume_name(), request.name());
+  }
+  // An import may add a deleted snapshot again, with the same contents.
+  if (request.imported_size_bytes() == 0 &&
+      std::ranges::count(volume.record.deleted_snapshot_identities(), request.identity()) > 0) {
+    return Status(StatusCode::kNotFound, "snapshot {}@{} was created, and has since been deleted",
+                  request.volume_name(), request.name());
+  }
+  return 0;
 }
 
 Status CheckCanAddSnapshot(const VolumeState& volume) {
@@ -56,6 +81,7 @@ Task<Result<proto::Snapshot>> SnapshotService::CreateSnapshot(proto::CreateSnaps
   if (request.identity() == 0) co_return Status(StatusCode::kInvalidArgument, "identity is zero");
   CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* volume,
                             FindPermittedVolume(context_.state, request.volume_name(), peer));
+  CLEAT_CO_RETURN_IF_ERROR(CheckVolumeId(volume->record, request.volume_id()));
   const VolumeId volume_id = volume->GetId();
   CLEAT_CO_ASSIGN_OR_RETURN(const SnapshotId id, co_await StoreSnapshot(volume_id, request));
   const Instant deadline = context_.Now() + kSnapshotTimeout;
@@ -86,14 +112,14 @@ Task<Result<proto::SnapshotList>> SnapshotService::ListSnapshots(
                             FindPermittedVolume(context_.state, request.volume_name(), peer));
   proto::SnapshotList list;
   list.set_volume_id(volume->GetId().value);
+  list.set_writer_epoch(volume->record.writer_epoch());
+  list.set_is_awaiting_import(IsAwaitingImport(volume->record));
   for (const proto::Snapshot& snapshot : volume->record.snapshots()) {
-    if (!IsPending(snapshot)) {
-      *list.add_snapshots() = snapshot;
-    } else if (snapshot.name().starts_with(kImportSnapshotName)) {
-      // An import that is repeated at once must find the guard of its predecessor.
-      co_return Status(StatusCode::kUnavailable, "an import is taking snapshot {}@{}",
-                       request.volume_name(), snapshot.name());
-    }
+    *(IsPending(snapshot) ? list.add_pending_snapshots() : list.add_snapshots()) = snapshot;
+  }
+  for (auto [entry, end] = starting_snapshots_.equal_range(volume->GetId()); entry != end;
+       ++entry) {
+    *list.add_pending_snapshots() = entry->second;
   }
   co_return list;
 }
@@ -135,38 +161,65 @@ Task<Result<Empty>> SnapshotService::DeleteSnapshot(proto::DeleteSnapshotRequest
   }
   CLEAT_CO_RETURN_IF_ERROR(context_.CheckCanChangeMetadata());
   if (volume == nullptr) co_return MakeVolumeDeletedError();
+  CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<SnapshotId> ids,
+                            SelectDeletedSnapshots(volume->record, request));
+  if (ids.empty()) co_return Empty{};
   proto::VolumeRecord record = volume->record;
-  if (RemoveSnapshots(record, {request.snapshot_id(), request.snapshot_id()})) {
-    spdlog::info("deleting snapshot {} of volume {}", request.snapshot_id(), record.name());
-    co_await context_.writer.WriteVolume(std::move(record));
-    ResumeMarkers();
+  for (const proto::Snapshot& snapshot : volume->record.snapshots()) {
+    if (std::ranges::count(ids, snapshot.snapshot_id()) == 0) continue;
+    spdlog::info("deleting snapshot {} of volume {}", snapshot.snapshot_id(), record.name());
+    RemoveSnapshots(record, {snapshot.snapshot_id(), snapshot.snapshot_id()});
+    AddRecentToken(*record.mutable_deleted_snapshot_identities(), snapshot.identity(),
+                   kMaxDeletedIdentities);
   }
+  co_await context_.writer.WriteVolume(std::move(record));
+  ResumeMarkers();
   co_return Empty{};
+}
+
+bool SnapshotService::HasCreationTimedOut(const VolumeState& volume, uint64_t identity) {
+  const SnapshotMarker& marker = GetMarker(volume.GetId());
+  Waiters& waiters = waiters_[volume.GetId()];
+  if (marker.HasTimedOut(identity) ||
+      (waiters.identities.contains(identity) && marker.HasTimedOut(waiters.pending_identity))) {
+    return true;
+  }
+  if (GetPendingSnapshotId(volume.record) != 0) {
+    const uint64_t pending_identity = volume.record.snapshots().rbegin()->identity();
+    if (waiters.pending_identity != pending_identity) waiters = {pending_identity};
+    waiters.identities.insert(identity);
+  }
+  return false;
 }
 
 SnapshotMarker& SnapshotService::GetMarker(VolumeId id) {
   if (!markers_.contains(id)) {
-    std::erase_if(markers_, [this](const auto& entry) {
+    const auto is_deleted = [this](const auto& entry) {
       return context_.state.FindVolume(entry.first) == nullptr;
-    });
+    };
+    std::erase_if(markers_, is_deleted);
+    std::erase_if(waiters_, is_deleted);
   }
   return markers_.try_emplace(id, context_, verifier_, id).first->second;
 }
 
 Task<Result<SnapshotId>> SnapshotService::StoreSnapshot(
     VolumeId volume_id, const proto::CreateSnapshotRequest& request) {
+  const auto entry = starting_snapshots_.emplace(volume_id, proto::Snapshot());
+  entry->second.set_name(request.name());
+  entry->second.set_identity(request.identity());
+  const absl::Cleanup remove_entry = [&] { starting_snapshots_.erase(entry); };
   const VolumeState* volume = nullptr;
   for (const Instant deadline = context_.Now() + kSnapshotStartTimeout;;) {
     CLEAT_CO_RETURN_IF_ERROR(context_.CheckCanChangeMetadata());
     volume = context_.state.FindVolume(volume_id);
     if (volume == nullptr || volume->is_being_deleted) co_return MakeVolumeDeletedError();
     const SnapshotMarker& marker = GetMarker(volume_id);
-    if (const proto::Snapshot* existing = FindSnapshot(volume->record, request.name())) {
-      if (existing->identity() == request.identity()) co_return existing->snapshot_id();
-      co_return Status(StatusCode::kAlreadyExists, "snapshot {}@{} already exists",
-                       request.volume_name(), request.name());
+    CLEAT_CO_ASSIGN_OR_RETURN(const SnapshotId earlier_id, FindEarlierAttempt(*volume, request));
+    if (earlier_id != 0) co_return earlier_id;
+    if (HasCreationTimedOut(*volume, request.identity())) {
+      co_return MakeNotCreatedError(request, marker);
     }
-    if (marker.HasTimedOut(request.identity())) co_return MakeNotCreatedError(request, marker);
     if (marker.HasSurveyedChunks() && !volume->has_pending_write &&
         GetPendingSnapshotId(volume->record) == 0)
       break;
@@ -176,8 +229,11 @@ Task<Result<SnapshotId>> SnapshotService::StoreSnapshot(
     }
     co_await Sleep(context_.runtime.clock, kSnapshotPollInterval);
   }
-  CLEAT_CO_RETURN_IF_ERROR(CheckImportAllowsSnapshot(volume->record, request));
-  CLEAT_CO_RETURN_IF_ERROR(CheckCanAddSnapshot(*volume));
+  // An import that has filled a disk needs its temporary snapshot to free that space.
+  if (const Status status = CheckCanAddSnapshot(*volume);
+      status.code() != StatusCode::kNoSpace || !request.name().starts_with(kRevertedSnapshotName)) {
+    CLEAT_CO_RETURN_IF_ERROR(status);
+  }
   proto::VolumeRecord record = volume->record;
   // Each ID takes a transaction, so the term also exceeds the IDs that restored metadata lacks.
   const SnapshotId id = std::max({record.snapshot_id() + 1, context_.term, kMinSnapshotId});
@@ -188,6 +244,7 @@ Task<Result<SnapshotId>> SnapshotService::StoreSnapshot(
   snapshot.set_name(request.name());
   snapshot.set_identity(request.identity());
   snapshot.set_creation_time_seconds(request.creation_time_seconds());
+  snapshot.set_imported_size_bytes(request.imported_size_bytes());
   spdlog::info("creating snapshot {}@{} with ID {}", record.name(), request.name(), id);
   co_await context_.writer.WriteVolume(std::move(record));
   ResumeMarkers();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "controller/snapshots/snapshot_marker.h"
 #include "rpc/admin.pb.h"
@@ -25,6 +26,15 @@ class SnapshotService {
   Task<Result<Empty>> DeleteVolume(proto::DeleteVolumeRequest request);
 
  private:
+  // The creations that have waited for a volume's last pending snapshot.
+  struct Waiters {
+    uint64_t pending_identity = 0;
+    std::set<uint64_t> identities;
+  };
+
+  // A creation fails together with the snapshot that it has waited for. It would otherwise begin
+  // too late for its command to learn the result.
+  bool HasCreationTimedOut(const VolumeState& volume, uint64_t identity);
   // Fails with kUnavailable if the volume is restored, and its chunks do not answer in time.
   Task<Status> WaitForRestoredSnapshots(std::string volume_name);
   SnapshotMarker& GetMarker(VolumeId id);
@@ -35,6 +45,8 @@ class SnapshotService {
   LeaderContext& context_;
   RestoreVerifier& verifier_;
   std::map<VolumeId, SnapshotMarker> markers_;
+  std::map<VolumeId, Waiters> waiters_;
+  std::multimap<VolumeId, proto::Snapshot> starting_snapshots_;  // Those in StoreSnapshot.
 };
 
 }  // namespace cleat

@@ -178,7 +178,7 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVeri
   if (snapshot_name) {
     CLEAT_CO_ASSIGN_OR_RETURN(snapshot, FindCompleteSnapshot(volume->record, *snapshot_name));
   } else {
-    CLEAT_CO_RETURN_IF_ERROR(CheckImportAllowsOpen(volume->record, request.is_importer()));
+    CLEAT_CO_RETURN_IF_ERROR(CheckImportAllowsOpen(volume->record, request));
   }
   if (request.has_user()) {
     context.volume_users.Record(volume->GetId(), request.user(), peer, context.Now());

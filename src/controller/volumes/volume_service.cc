@@ -227,14 +227,6 @@ Task<Status> SaveSizeOnNodes(LeaderContext& context, SummaryPublisher& summaries
   }
 }
 
-Result<VolumeId> CheckIsRetry(const VolumeState& existing,
-                              const proto::CreateVolumeRequest& request) {
-  if (request.request_token() != 0 && existing.record.creation_token() == request.request_token()) {
-    return existing.GetId();
-  }
-  return Status(StatusCode::kAlreadyExists, "volume {} already exists", request.name());
-}
-
 // Sets the results of the first waiting creations. They share a transaction, since each changes the
 // cluster's record. The caller holds its `write_lock`.
 Task<> StoreWaitingVolumes(LeaderContext& context) {
@@ -248,8 +240,9 @@ Task<> StoreWaitingVolumes(LeaderContext& context) {
     const uint64_t new_chunk_count = chunk_count + GetChunkCount(request.size_bytes());
     if (const Status status = context.CheckCanChangeMetadata(); !status.ok()) {
       result = status;
-    } else if (const VolumeState* existing = context.state.FindVolumeByName(request.name())) {
-      result = CheckIsRetry(*existing, request);
+    } else if (auto earlier =
+                   FindEarlierCreation(context.state, request.name(), request.request_token())) {
+      result = std::move(earlier);
     } else if (const Status capacity = CheckCapacity(context, new_chunk_count); !capacity.ok()) {
       if (!volumes.empty()) break;  // The error would count their chunks too.
       result = capacity;
@@ -340,9 +333,31 @@ proto::VolumeRecord MakeVolumeRecord(VolumeId id, const proto::CreateVolumeReque
   volume.set_name(request.name());
   volume.set_size_bytes(request.size_bytes());
   volume.set_creation_token(request.request_token());
+  volume.set_is_import_target(request.is_import_target());
   volume.set_has_all_acknowledgments(true);
   EncodeLimits(DecodeLimits(request), volume);
   return volume;
+}
+
+std::optional<Result<VolumeId>> FindEarlierCreation(ClusterState& state, std::string_view name,
+                                                    uint64_t token) {
+  const auto& deleted_tokens = state.cluster.record.deleted_creation_tokens();
+  if (token != 0 && std::ranges::find(deleted_tokens, token) != deleted_tokens.end()) {
+    return Status(StatusCode::kNotFound, "volume {} was created, and has since been deleted", name);
+  }
+  const VolumeState* existing = state.FindVolumeByName(name);
+  if (existing == nullptr) return std::nullopt;
+  if (token != 0 && existing->record.creation_token() == token) return existing->GetId();
+  if (existing->record.has_clone_source()) {
+    return Status(StatusCode::kUnavailable, "volume {} is being cloned", name);
+  }
+  return Status(StatusCode::kAlreadyExists, "volume {} already exists", name);
+}
+
+void AddRecentToken(google::protobuf::RepeatedField<uint64_t>& tokens, uint64_t token,
+                    int max_count) {
+  if (token != 0) tokens.Add(token);
+  if (tokens.size() > max_count) tokens.erase(tokens.begin());
 }
 
 Status CheckVolumeId(const proto::VolumeRecord& volume, uint64_t expected_id) {
@@ -406,6 +421,8 @@ Task<Result<proto::VolumeSummary>> ResizeVolume(LeaderContext& context, RestoreV
     co_await WaitUntilWritable(context, request.name());
     CLEAT_CO_ASSIGN_OR_RETURN(VolumeState* const volume,
                               FindWritableVolume(context, request.name()));
+    CLEAT_CO_RETURN_IF_ERROR(CheckVolumeId(volume->record, request.volume_id()));
+    CLEAT_CO_RETURN_IF_ERROR(CheckImportClaim(volume->record, request.import_claim()));
     CLEAT_CO_RETURN_IF_ERROR(CheckCanResize(context, verifier, *volume, request.size_bytes()));
     const ChunkId last_chunk = volume->chunks.back().record.chunk;
     if (request.size_bytes() > volume->record.size_bytes()) {
@@ -432,6 +449,7 @@ Task<Result<proto::VolumeSummary>> LimitVolume(LeaderContext& context,
   CLEAT_CO_RETURN_IF_ERROR(DecodeLimits(request).Validate());
   co_await WaitUntilWritable(context, request.name());
   CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* volume, FindWritableVolume(context, request.name()));
+  CLEAT_CO_RETURN_IF_ERROR(CheckVolumeId(volume->record, request.volume_id()));
   proto::VolumeRecord record = volume->record;
   if (request.has_iops_limit()) record.set_iops_limit(request.iops_limit());
   if (request.has_bandwidth_limit()) record.set_bandwidth_limit(request.bandwidth_limit());
@@ -459,8 +477,9 @@ Task<Result<Empty>> DeleteVolume(LeaderContext& context, proto::DeleteVolumeRequ
   while (volume->has_pending_write || volume->pending_chunk_write_count > 0) {
     co_await context.transactions.WaitForCommit();
   }
-  if (request.request_token() != 0) tokens.Add(request.request_token());
-  if (tokens.size() > kMaxDeletionTokens) tokens.erase(tokens.begin());
+  AddRecentToken(tokens, request.request_token(), kMaxDeletionTokens);
+  AddRecentToken(*cluster.mutable_deleted_creation_tokens(), volume->record.creation_token(),
+                 kMaxDeletionTokens);
   co_await context.writer.DeleteVolume(std::move(cluster), volume->GetId());
   spdlog::info("deleted volume {}", request.name());
   co_return Empty{};
@@ -469,7 +488,11 @@ Task<Result<Empty>> DeleteVolume(LeaderContext& context, proto::DeleteVolumeRequ
 proto::VolumeList ListVolumes(const ClusterState& state) {
   proto::VolumeList list;
   for (const auto& [name, volume] : state.GetVolumesByName()) {
-    if (!volume->record.has_clone_source()) *list.add_volumes() = Summarize(*volume);
+    if (volume->record.has_clone_source()) {
+      list.add_pending_names(volume->record.name());
+    } else {
+      *list.add_volumes() = Summarize(*volume);
+    }
   }
   return list;
 }

@@ -10,6 +10,13 @@
 namespace cleat {
 
 proto::VolumeRecord MakeVolumeRecord(VolumeId id, const proto::CreateVolumeRequest& request);
+// Returns the result of a creation that must add no volume: its name is taken, or an earlier
+// attempt with its `token` has succeeded.
+std::optional<Result<VolumeId>> FindEarlierCreation(ClusterState& state, std::string_view name,
+                                                    uint64_t token);
+// Drops the oldest beyond `max_count`. Ignores zero.
+void AddRecentToken(google::protobuf::RepeatedField<uint64_t>& tokens, uint64_t token,
+                    int max_count);
 // Fails with kNotFound unless `expected_id` is zero or the ID of `volume`.
 Status CheckVolumeId(const proto::VolumeRecord& volume, uint64_t expected_id);
 Result<VolumeState*> FindPermittedVolume(ClusterState& state, std::string_view name,

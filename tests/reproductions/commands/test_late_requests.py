@@ -11,12 +11,14 @@ from testbed.client import Volume, describe_page, try_open_writer, write_and_clo
 from testbed.cluster import start_cluster
 from testbed.metadata import back_up_metadata, restore_metadata
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
-from testbed.processes import get_output
+from testbed.processes import get_output, pause_processes, resume_processes
 from testbed.proxy import TcpProxy
 from testbed.timing import poll_until
 from testbed.units import GIB, MIB, PAGE_SIZE
 
 EXECUTION_TIME_S = 2
+# The start of an envelope: the method's ID, and the kind of a request.
+DELETE_SNAPSHOT_BYTES = bytes([142, 0, 2, 0])
 
 
 class HoldingProxy(TcpProxy):
@@ -61,9 +63,9 @@ class HoldingProxy(TcpProxy):
         time.sleep(EXECUTION_TIME_S)
 
 
-def start_plaintext_cluster():
+def start_plaintext_cluster(*flags):
     """The proxy finds a request by its bytes, so it needs plaintext."""
-    cluster = start_cluster("--plaintext", "--log-size", "8MiB")
+    cluster = start_cluster("--plaintext", "--log-size", "8MiB", *flags)
     cluster.create_volume()
     cluster.wait_until_healthy()
     return cluster
@@ -208,7 +210,7 @@ def test_late_resize_grows_later_volume():
     Control: it is lost."""
     cluster = start_plaintext_cluster()
     cluster.create_volume("scratch")
-    proxy = HoldingProxy(cluster, b"scratch")
+    proxy = HoldingProxy(cluster, b"scratch", skipped_count=1)  # The first asks for a ticket.
     proxy.run_command("volume", "resize", "scratch", "--size", "100GiB")
     cluster.run("volume", "delete", "scratch")
     cluster.create_volume("scratch")
@@ -223,7 +225,7 @@ def test_late_limit_undoes_later_limit():
     lost."""
     cluster = start_plaintext_cluster()
     cluster.create_volume("scratch")
-    proxy = HoldingProxy(cluster, b"scratch")
+    proxy = HoldingProxy(cluster, b"scratch", skipped_count=1)  # The first asks for a ticket.
     proxy.run_command("volume", "limit", "scratch", "--iops", "10")
     cluster.run("volume", "limit", "scratch", "--iops", "0")
     proxy.deliver_held_bytes()
@@ -274,3 +276,49 @@ def test_late_restore_undoes_later_commands():
              *(f"db@{snapshot['name']}" for snapshot in list_snapshots(cluster, "db"))]
     check_outcome(names == ["db", "orders", "db@monday"],
                   f"expected db, orders and db@monday to keep their names; got {names}")
+
+
+def start_cluster_with_export():
+    """With one controller, a held request holds up its command."""
+    cluster = start_plaintext_cluster("--controllers", "1")
+    write_and_close({0: "monday"})
+    cluster.run("snapshot", "create", "db", "monday")
+    cluster.run("snapshot", "export", "db@monday", cluster.root / "monday.cleat")
+    return cluster, cluster.root / "monday.cleat"
+
+
+def test_repetition_finishes_import_that_has_its_snapshot():
+    """K612: an import is killed before its guard's deletion arrives, and is repeated.
+    Control: it is killed before its open arrives."""
+    cluster, path = start_cluster_with_export()
+    proxy = HoldingProxy(cluster, b"a writer in" if IS_CONTROL else DELETE_SNAPSHOT_BYTES)
+    command = cluster.spawn_process(CLEAT, "--config", proxy.config, "snapshot", "import", path,
+                                    "restored")
+    assert poll_until(lambda: proxy.held_segments, interval_s=0.01)
+    command.kill()
+    result = cluster.run("snapshot", "import", path, "restored", check=False)
+    check_outcome(result.returncode == 0 and read_pages("restored", 1) == ["'monday'"],
+                  f"expected a successful repetition; got {get_output(result)}")
+
+
+def test_import_takes_over_guard_that_appears_after_its_list():
+    """K612: an import has listed the snapshots when the guard of another one, which is then killed,
+    is stored. Control: without the other import."""
+    cluster, path = start_cluster_with_export()
+    cluster.create_volume("restored")
+    proxy = HoldingProxy(cluster, b"unfinished-import")
+    command = cluster.spawn_process(CLEAT, "--config", proxy.config, "snapshot", "import", path,
+                                    "restored")
+    assert poll_until(lambda: proxy.held_segments, interval_s=0.01)
+    if not IS_CONTROL:
+        pause_processes([command.pid])
+        other = cluster.spawn_process(CLEAT, "snapshot", "import", "-", "restored",
+                                      stdin=subprocess.PIPE)
+        other.stdin.write(path.read_bytes())
+        other.stdin.flush()
+        assert poll_until(lambda: list_snapshots(cluster, "restored"))
+        other.kill()
+        resume_processes([command.pid])
+    proxy.deliver_held_bytes()
+    check_outcome(command.wait(60) == 0 and read_pages("restored", 1) == ["'monday'"],
+                  f"expected a successful import; got {command.get_last_log_line()}")

@@ -22,6 +22,8 @@ class Administrator {
     return controller_.Call(method, std::move(request), timeout, /*attempt_timeout=*/500ms);
   }
 
+  ControllerClient& GetControllers() { return controller_; }
+
   // Sends one request to the chunk's present primary.
   template <typename Request, typename Response>
   Task<Result<Packet<Response>>> CallPrimary(ChunkId chunk, Method<Request, Response> method,

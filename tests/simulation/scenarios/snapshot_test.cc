@@ -32,12 +32,16 @@ class SnapshotTest : public ScenarioTest {
     return id.ok() ? *id : 0;
   }
 
-  std::vector<SnapshotId> ListSnapshotIds() {
+  proto::SnapshotList FetchSnapshotList() {
     proto::ListSnapshotsRequest request;
     request.set_volume_name(volume->name);
-    const auto list = cluster->RunTask(GetAdministrator().Call(kListSnapshots, request));
+    return *cluster->RunTask(GetAdministrator().Call(kListSnapshots, request));
+  }
+
+  std::vector<SnapshotId> ListSnapshotIds() {
+    const proto::SnapshotList list = FetchSnapshotList();
     std::vector<SnapshotId> ids;
-    for (const proto::Snapshot& snapshot : list->snapshots()) ids.push_back(snapshot.snapshot_id());
+    for (const proto::Snapshot& snapshot : list.snapshots()) ids.push_back(snapshot.snapshot_id());
     return ids;
   }
 
@@ -61,7 +65,8 @@ class SnapshotTest : public ScenarioTest {
     request.set_volume_name(volume->name);
     request.set_name(std::string(kImportSnapshotName));
     request.set_identity(1);
-    request.set_importer_epoch(0);
+    request.mutable_import_claim()->set_guard_identity(1);
+    request.mutable_import_claim()->set_writer_epoch(FetchSnapshotList().writer_epoch());
     return GetAdministrator().Call(kCreateSnapshot, request);
   }
 
@@ -301,8 +306,11 @@ TEST_F(ImportGuardTest, ListWaitsForAPendingGuard) {
   const auto creation = StartImportGuard();
   simulation.RunFor(3s);
   ASSERT_FALSE(creation.IsDone());
+  auto list = ListSnapshots(GetAdministrator().GetControllers(), volume->name, 30s);
+  simulation.RunFor(3s);
+  ASSERT_FALSE(list.IsDone());
   cluster->SetMessageFilter(nullptr);
-  EXPECT_EQ(ListSnapshotIds().size(), 2);
+  EXPECT_EQ(cluster->RunTask(std::move(list))->snapshots_size(), 2);
 }
 
 TEST_F(ImportGuardTest, GuardSurvivesAMetadataRestore) {

@@ -1,0 +1,98 @@
+#include "controller/change_ledger.h"
+
+#include <algorithm>
+
+namespace cleat {
+namespace {
+
+constexpr size_t kMaxEntriesOfWriter = 16'384;
+constexpr size_t kMaxWaitersOfCommand = 16;
+constexpr Duration kLedgerRemovalInterval = 5s;
+
+}  // namespace
+
+proto::ChangeTicket ChangeLedger::IssueTicket() {
+  last_issue_time_ = std::max(last_issue_time_ + 1ns, GetTermAge());
+  proto::ChangeTicket ticket;
+  ticket.set_term(context_.term);
+  ticket.set_issue_time_ns(last_issue_time_.count());
+  return ticket;
+}
+
+Task<> ChangeLedger::ServeAttempt(proto::ChangeTicket ticket, std::string subject,
+                                  Responder responder, std::function<Task<Outcome>()> execute) {
+  RemoveExpiredEntries();
+  const bool is_administrator = kAdministrators.Contains(responder.GetPeer().role);
+  Account& account = accounts_[is_administrator ? 0 : responder.GetPeer().credential_id];
+  const uint64_t token = ticket.command_token();
+  if (const auto entry = account.commands.find(token); entry != account.commands.end()) {
+    Command& command = entry->second;
+    if (command.reply) {
+      command.expiry = context_.Now() + kMaxTicketTimeout;
+      co_return command.reply(responder);
+    }
+    if (command.waiters.size() == kMaxWaitersOfCommand) {
+      command.waiters.erase(command.waiters.begin());
+    }
+    command.waiters.push_back(std::move(responder));
+    co_return;
+  }
+  if (const Status status = CheckTicket(account, ticket, subject); !status.ok()) {
+    co_return responder.SendStatus(status);
+  }
+  if (!is_administrator &&
+      account.commands.size() + account.latest_issue_times.size() >= kMaxEntriesOfWriter) {
+    co_return responder.SendStatus(
+        {StatusCode::kUnavailable, "this credential has made too many changes recently"});
+  }
+  const Duration issue_time(ticket.issue_time_ns());
+  account.latest_issue_times[subject] = issue_time;
+  account.latest_issue_time = std::max(account.latest_issue_time, issue_time);
+  Command& command = account.commands[token];
+  command.waiters.push_back(std::move(responder));
+
+  Outcome outcome = co_await execute();
+  for (const Responder& waiter : std::exchange(command.waiters, {})) outcome.reply(waiter);
+  if (outcome.is_final) {
+    command.reply = std::move(outcome.reply);
+    command.expiry = context_.Now() + kMaxTicketTimeout;
+  } else {
+    account.commands.erase(token);
+  }
+}
+
+Status ChangeLedger::CheckTicket(const Account& account, const proto::ChangeTicket& ticket,
+                                 const std::string& subject) const {
+  if (ticket.term() != context_.term ||
+      std::cmp_greater(ticket.issue_time_ns(), last_issue_time_.count())) {
+    return {StatusCode::kUnavailable, "the request was meant for another leader"};
+  }
+  const Duration issue_time(ticket.issue_time_ns());
+  const Duration timeout(std::min<uint64_t>(ticket.timeout_ns(), kMaxTicketTimeout / 1ns));
+  if (GetTermAge() >= issue_time + timeout) {
+    return {StatusCode::kUnavailable, "the request arrived after its deadline"};
+  }
+  const auto latest = account.latest_issue_times.find(subject);
+  if (subject.empty() ? issue_time < account.latest_issue_time
+                      : latest != account.latest_issue_times.end() && issue_time < latest->second) {
+    return {StatusCode::kUnavailable, "a later request has overtaken this one"};
+  }
+  return {};
+}
+
+void ChangeLedger::RemoveExpiredEntries() {
+  const Instant now = context_.Now();
+  if (now < next_removal_time_) return;
+  next_removal_time_ = now + kLedgerRemovalInterval;
+  for (auto& [id, account] : accounts_) {
+    std::erase_if(account.commands, [&](const auto& entry) { return now > entry.second.expiry; });
+    std::erase_if(account.latest_issue_times, [&](const auto& entry) {
+      return GetTermAge() > entry.second + kMaxTicketTimeout;
+    });
+  }
+  std::erase_if(accounts_, [](const auto& entry) {
+    return entry.second.commands.empty() && entry.second.latest_issue_times.empty();
+  });
+}
+
+}  // namespace cleat

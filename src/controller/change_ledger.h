@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "controller/leader_context.h"
+#include "rpc/change_ticket.pb.h"
+
+namespace cleat {
+
+// Gives each command one result, however its attempts are delayed or repeated. Not thread-safe.
+//
+// Each attempt carries a new ticket from this leader, and starts an execution only if
+//  - its ticket is of this term, and its caller has not yet abandoned it;
+//  - no attempt with a later ticket has started one for the same subject;
+//  - no execution of its command is running or has a final result. It gets that result otherwise.
+// A result, refusals included, is kept until every ticket of its command has expired. A successor
+// accepts none of these tickets, and recognizes a command's new attempt by its stored effect.
+class ChangeLedger {
+ public:
+  static constexpr Duration kMaxTicketTimeout = 30s;
+
+  using Reply = std::function<void(const Responder&)>;
+  struct Outcome {
+    Reply reply;
+    bool is_final = false;  // Otherwise the caller repeats the request, which is executed again.
+  };
+
+  explicit ChangeLedger(LeaderContext& context) : context_(context) {}
+
+  proto::ChangeTicket IssueTicket();
+  // Answers `responder`, now or later. `subject` names what the request changes. Empty stands for
+  // everything. The Task must keep running while this object exists.
+  Task<> ServeAttempt(proto::ChangeTicket ticket, std::string subject, Responder responder,
+                      std::function<Task<Outcome>()> execute);
+
+ private:
+  struct Command {
+    std::vector<Responder> waiters;
+    Reply reply;  // Null while it runs.
+    Instant expiry = Instant::max();
+  };
+
+  // A per-volume credential has its own, so that it can neither supersede nor displace others.
+  struct Account {
+    std::map<uint64_t, Command> commands;                // By token.
+    std::map<std::string, Duration> latest_issue_times;  // By subject: of the started attempts.
+    Duration latest_issue_time{};                        // Of all subjects.
+  };
+
+  Status CheckTicket(const Account& account, const proto::ChangeTicket& ticket,
+                     const std::string& subject) const;
+  void RemoveExpiredEntries();
+  Duration GetTermAge() const { return context_.Now() - context_.elected_at; }
+
+  LeaderContext& context_;
+  std::map<uint64_t, Account> accounts_;  // By credential ID. Zero for all administrators.
+  Duration last_issue_time_{};
+  Instant next_removal_time_ = Instant::min();
+};
+
+}  // namespace cleat

@@ -1,0 +1,232 @@
+// Late and repeated copies of every changing request. See controller/change_ledger.h.
+
+#include "controller/change_ledger.h"
+#include "rpc/snapshot_methods.h"
+#include "unit/control/test_cluster.h"
+
+namespace cleat {
+namespace {
+
+class LateRequestTest : public ClusterTest {
+ protected:
+  struct Change {
+    uint8_t method_id = 0;
+    std::function<Status(const proto::ChangeTicket&)> send_copy;
+  };
+
+  void SetUp() override {
+    StartCluster(/*node_count=*/4, /*rack_count=*/4);
+    const Result<proto::VolumeSummary> volume = CreateVolume("v", 1);
+    ASSERT_TRUE(volume.ok());
+    volume_id_ = volume->volume_id();
+    ASSERT_TRUE(WaitUntilHealthy());
+  }
+
+  // All but the revocation are refused until ChangeCluster.
+  std::vector<Change> ListChanges() {
+    std::vector<Change> changes;
+    const auto add = [&]<typename Request, typename Response>(Method<Request, Response> method,
+                                                              auto fill_request) {
+      Request request;
+      fill_request(request);
+      changes.push_back({method.id, [this, method, request](const auto& ticket) {
+                           return this->SendCopy(method, request, ticket);
+                         }});
+    };
+    const auto set_name = [](auto& request) { request.set_name("later"); };
+    const auto set_size = [](auto& request, const char* name) {
+      request.set_name(name);
+      request.set_size_bytes(2 * kChunkBytes);
+    };
+    const auto set_chunk = [](auto& request) {
+      request.set_name("later");
+      request.add_chunk_indexes(0);
+    };
+    add(kCreateVolume, [&](auto& request) { set_size(request, "v"); });
+    add(kResizeVolume, [&](auto& request) { set_size(request, "later"); });
+    add(kLimitVolume, set_name);
+    add(kForceRecovery, set_chunk);
+    add(kForceMerge, set_chunk);
+    add(kCreateSnapshot, [](auto& request) {
+      request.set_volume_name("later");
+      request.set_name("monday");
+      request.set_identity(1);
+    });
+    add(kCloneVolume, [](auto& request) {
+      request.set_volume_name("later");
+      request.set_snapshot_name("monday");
+      request.set_clone_name("clone");
+      request.set_request_token(1);
+    });
+    add(kDeleteSnapshot, [this](auto& request) { request.set_volume_id(volume_id_ + 1); });
+    add(kDeleteVolume, set_name);
+    add(kReplaceDisk, set_name);
+    add(kDrainNode, set_name);
+    add(kRemoveNode, set_name);
+    add(kRestoreMetadata, [](auto& request) { request.set_request_token(1); });
+    add(kRevokeCredential, [](auto& request) { request.set_credential_id(77); });
+    return changes;
+  }
+
+  void ChangeCluster() {
+    ASSERT_TRUE(DeleteVolume("v").ok());
+    ASSERT_TRUE(CreateVolume("later", 1).ok());
+    StartNode(AddNode("later", "rack0"));
+    ASSERT_TRUE(WaitUntil([this] { return GetClusterStatus().live_node_count() == 5; }));
+  }
+
+  proto::ChangeTicket GetTicket(uint64_t command_token,
+                                Duration timeout = ChangeLedger::kMaxTicketTimeout) {
+    proto::ChangeTicket ticket = Call(kBeginChange, {})->ticket();
+    ticket.set_command_token(command_token);
+    ticket.set_timeout_ns(timeout / 1ns);
+    return ticket;
+  }
+
+  template <typename Request, typename Response>
+  Status SendCopy(Method<Request, Response> method, Request request,
+                  const proto::ChangeTicket& ticket) {
+    GetClusterStatus();  // Finds the leader.
+    *request.mutable_ticket() = ticket;
+    return simulation_.RunUntilDone(administrator_->controllers.CallOnce(method, request, 20s))
+        .status();
+  }
+
+  Status DeleteVolume(const std::string& name) {
+    proto::DeleteVolumeRequest request;
+    request.set_name(name);
+    return Call(kDeleteVolume, request).status();
+  }
+
+  void ChangeLeader() {
+    GetLeader().machine->CrashProcesses();
+    ASSERT_TRUE(WaitUntilHealthy());
+  }
+
+  static void ExpectRefusal(const Change& change, const proto::ChangeTicket& ticket,
+                            std::string_view reason) {
+    const Status status = change.send_copy(ticket);
+    EXPECT_EQ(status.code(), StatusCode::kUnavailable) << int{change.method_id};
+    EXPECT_NE(status.message().find(reason), std::string::npos) << status.message();
+  }
+
+  uint64_t volume_id_ = 0;
+};
+
+TEST_F(LateRequestTest, EveryMethodIsClassified) {
+  std::set<int> known_ids = {83, 84, 90, 91, 101, 102, 110, 119, 120, 121, 141};  // Queries.
+  known_ids.insert({18, 19, 76, 77, 78});       // The transport and its relay.
+  known_ids.insert({50, 51, 57, 60, 79, 104});  // Nodes and controllers, which have versions.
+  known_ids.insert({70, 71, 75, 116, 117});     // Handles, which have IDs and writer epochs.
+  for (const Change& change : ListChanges()) known_ids.insert(change.method_id);
+  TestCaller& reader = ConnectAs({.role = Role::kReader});
+  ASSERT_NE(Call(kGetVolume, {}, &reader).status().code(), StatusCode::kTimeout);
+  for (int id = 0; id <= UINT8_MAX; ++id) {
+    const Method<Empty, Empty> method{static_cast<uint8_t>(id), kReaders};
+    const Status status =
+        simulation_.RunUntilDone(reader.controllers.CallOnce(method, {}, 1s)).status();
+    EXPECT_TRUE(known_ids.contains(id) || status.message().starts_with("unknown method"))
+        << "add method " << id << " to ListChanges, or to known_ids if no command changes anything";
+  }
+}
+
+TEST_F(LateRequestTest, CopyGetsTheResultOfItsCommand) {
+  struct Command {
+    Change change;
+    proto::ChangeTicket delayed_ticket;
+    proto::ChangeTicket ticket;
+    Status result;
+  };
+  std::vector<Command> commands;
+  for (const Change& change : ListChanges()) {
+    Command& command = commands.emplace_back(change, GetTicket(change.method_id));
+    command.ticket = GetTicket(change.method_id);
+    command.result = change.send_copy(command.ticket);
+    ASSERT_EQ(command.result.ok(), change.method_id == kRevokeCredential.id);
+    ASSERT_FALSE(ControllerClient::IsRetryable(command.result)) << command.result.message();
+  }
+  ChangeCluster();
+  for (const auto& [change, delayed_ticket, ticket, result] : commands) {
+    for (const auto& copy : {delayed_ticket, ticket, GetTicket(change.method_id)}) {
+      EXPECT_EQ(change.send_copy(copy).message(), result.message()) << int{change.method_id};
+    }
+  }
+  EXPECT_EQ(Call(kListVolumes, {})->volumes_size(), 1);
+  EXPECT_EQ(DescribeVolume("later").chunks_size(), 1);
+  EXPECT_EQ(DescribeNode("later").state(), "up");
+}
+
+TEST_F(LateRequestTest, CopyOfAKilledCommandOvertakesNoLaterOne) {
+  for (const Change& change : ListChanges()) {
+    const proto::ChangeTicket delayed_ticket = GetTicket(change.method_id);
+    std::ignore = change.send_copy(GetTicket(change.method_id + 1000));
+    ExpectRefusal(change, delayed_ticket, "overtaken");
+  }
+}
+
+TEST_F(LateRequestTest, CopyIsRefusedAfterItsDeadline) {
+  const proto::ChangeTicket short_ticket = GetTicket(1, 2s);
+  const proto::ChangeTicket long_ticket = GetTicket(2, 24h);
+  simulation_.RunFor(2s);
+  for (const Change& change : ListChanges()) ExpectRefusal(change, short_ticket, "deadline");
+  simulation_.RunFor(ChangeLedger::kMaxTicketTimeout);
+  for (const Change& change : ListChanges()) ExpectRefusal(change, long_ticket, "deadline");
+}
+
+TEST_F(LateRequestTest, CopyIsRefusedByTheNextLeader) {
+  const proto::ChangeTicket ticket = GetTicket(1);
+  ChangeLeader();
+  simulation_.RunFor(Duration(ticket.issue_time_ns()));
+  GetTicket(2);  // The issue time is then valid in this term too.
+  for (const Change& change : ListChanges()) ExpectRefusal(change, ticket, "another leader");
+}
+
+TEST_F(LateRequestTest, RepetitionAtTheNextLeaderRevivesNothing) {
+  proto::CreateSnapshotRequest snapshot;
+  snapshot.set_volume_name("v");
+  snapshot.set_name("monday");
+  snapshot.set_identity(1);
+  proto::DeleteSnapshotRequest deletion;
+  deletion.set_volume_id(volume_id_);
+  deletion.set_snapshot_id(Call(kCreateSnapshot, snapshot)->snapshot_id());
+  ASSERT_TRUE(Call(kDeleteSnapshot, deletion).ok());
+  proto::CreateVolumeRequest volume;
+  volume.set_name("scratch");
+  volume.set_size_bytes(kChunkBytes);
+  volume.set_request_token(1);
+  ASSERT_TRUE(Call(kCreateVolume, volume).ok());
+  ASSERT_TRUE(DeleteVolume("scratch").ok());
+  ChangeLeader();
+  EXPECT_EQ(Call(kCreateSnapshot, snapshot).status().code(), StatusCode::kNotFound);
+  EXPECT_EQ(Call(kCreateVolume, volume).status().code(), StatusCode::kNotFound);
+}
+
+TEST_F(LateRequestTest, RequestReachesNoLaterVolumeOfItsName) {
+  ASSERT_TRUE(DeleteVolume("v").ok());
+  ASSERT_TRUE(CreateVolume("v", 1).ok());
+  const auto expect_refusal = [this](auto method, auto request) {
+    request.set_volume_id(volume_id_);
+    const Status status = Call(method, request).status();
+    EXPECT_NE(status.message().find("has been reused"), std::string::npos) << int{method.id};
+  };
+  proto::ResizeVolumeRequest resize;
+  resize.set_name("v");
+  resize.set_size_bytes(2 * kChunkBytes);
+  expect_refusal(kResizeVolume, resize);
+  proto::LimitVolumeRequest limit;
+  limit.set_name("v");
+  expect_refusal(kLimitVolume, limit);
+  proto::CreateSnapshotRequest snapshot;
+  snapshot.set_volume_name("v");
+  snapshot.set_name("monday");
+  snapshot.set_identity(1);
+  expect_refusal(kCreateSnapshot, snapshot);
+  proto::CloneVolumeRequest clone;
+  clone.set_volume_name("v");
+  clone.set_clone_name("clone");
+  clone.set_request_token(1);
+  expect_refusal(kCloneVolume, clone);
+}
+
+}  // namespace
+}  // namespace cleat
