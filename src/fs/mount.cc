@@ -7,6 +7,9 @@ namespace {
 
 // For the steps of an open or close that need not wait out an outage.
 constexpr Duration kOptionalStepTimeout = 2s;
+constexpr Duration kCallerCheckInterval = 20ms;
+
+Status MakeAbandonedError() { return {StatusCode::kCancelled, "the caller has ended"}; }
 
 }  // namespace
 
@@ -29,8 +32,7 @@ struct Mount::ReaderParts {
 Mount::Mount(VolumeOpener open_volume, Clock& clock, uint64_t cache_bytes)
     : open_volume_(std::move(open_volume)),
       clock_(clock),
-      writer_options_{.cache_bytes = cache_bytes, .serves_readers = true},
-      promotion_([this] { return RunPromotion(); }) {}
+      writer_options_{.cache_bytes = cache_bytes, .serves_readers = true} {}
 
 Mount::~Mount() = default;
 
@@ -154,17 +156,46 @@ void Mount::DropReferences(InodeNumber number, uint64_t count) {
   if (reference_count == 0) writer_options_.reference_counts.erase(number);
 }
 
-Task<Status> Mount::RunPromotion() {
-  if (writer_) co_return co_await writer_->CheckNotFenced();
+Task<Status> Mount::Promote(std::function<bool()> is_abandoned) {
+  const Instant deadline = clock_.Now() + kPromotionTimeout;
+  const Promise<Status> result;
+  const Task<Status> start = StartPromotion(is_abandoned, result);
+  while (!co_await WaitWithTimeout(clock_, start, kCallerCheckInterval)) {
+    if (is_abandoned()) co_return MakeAbandonedError();
+    if (clock_.Now() >= deadline) {
+      co_return Status(StatusCode::kTimeout, "the volume did not open within {} s",
+                       kPromotionTimeout / 1s);
+    }
+  }
+  CLEAT_CO_RETURN_IF_ERROR(co_await start);
+  co_return co_await result.GetTask();
+}
+
+// After a success, `result` is or will be set.
+Task<Status> Mount::StartPromotion(const std::function<bool()>& is_abandoned,
+                                   Promise<Status> result) {
+  Semaphore::Permit lock = co_await promotion_lock_.Acquire();
+  if (writer_) {
+    result.Set(co_await writer_->CheckNotFenced());
+    co_return Status();
+  }
   const std::shared_ptr<ReaderParts> parts = reader_parts_;
   // A reader of a deleted or reformatted volume must fence nobody.
   if (co_await parts->reader->Refresh() != 0) {
     co_return Status(StatusCode::kIoError, "this reader cannot follow the journal; see its log");
   }
+  if (is_abandoned()) co_return MakeAbandonedError();
   CLEAT_CO_ASSIGN_OR_RETURN(auto volume, co_await open_volume_(AccessMode::kWriter));
   if (volume->GetId() != parts->volume->GetId()) {
     co_return Status(StatusCode::kNotFound, "the volume was deleted, and its name has been reused");
   }
+  promotion_end_ = FinishPromotion(std::move(volume), std::move(lock), std::move(result));
+  co_return Status();
+}
+
+Task<> Mount::FinishPromotion(std::unique_ptr<Volume> volume,
+                              [[maybe_unused]] Semaphore::Permit lock, Promise<Status> result) {
+  const std::shared_ptr<ReaderParts> parts = reader_parts_;
   const auto start_writer = [&](JournalState& state) -> Status {
     CLEAT_ASSIGN_OR_RETURN(writer_, Writer::OpenFromState(*volume, clock_, state, writer_options_));
     writer_volume_ = std::move(volume);
@@ -172,10 +203,12 @@ Task<Status> Mount::RunPromotion() {
     reader_withdrawal_ = ReaderParts::WithdrawState(std::move(reader_parts_));
     return {};
   };
-  CLEAT_CO_RETURN_IF_ERROR(co_await parts->reader->Retire(start_writer));
-  spdlog::info("promoted to the writer, with epoch {}", writer_volume_->GetWriterEpoch());
-  co_await StartWriterTasks();
-  co_return Status();
+  const Status status = co_await parts->reader->Retire(start_writer);
+  if (status.ok()) {
+    spdlog::info("promoted to the writer, with epoch {}", writer_volume_->GetWriterEpoch());
+    co_await StartWriterTasks();
+  }
+  result.Set(status);
 }
 
 Task<Status> Mount::Close(Duration timeout) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/synchronization.h"
 #include "client/client.h"
 #include "fs/reader_reporter.h"
 #include "fs/writer.h"
@@ -7,6 +8,8 @@
 namespace cleat::cleatfs {
 
 inline constexpr uint64_t kDefaultCacheBytes = 256 * kMiB;
+// Longer than the timeout of an open, whose error names the cause.
+inline constexpr Duration kPromotionTimeout = kDefaultRequestTimeout + 5s;
 
 // One node's use of a volume's file system, as a reader or as the writer. The FUSE adapter and the
 // file library both serve one. Not thread-safe. Destroy its Tasks before it.
@@ -46,7 +49,10 @@ class Mount {
 
   // Makes a reader the writer, and fences the previous one (F4). After a failure it is still a
   // reader. The writer succeeds, unless it has been fenced.
-  Task<Status> Promote() { return promotion_.Call(); }
+  //
+  // Until its open has succeeded, it ends after kPromotionTimeout, with its Task, or once the
+  // polled `is_abandoned` returns true, so that it fences no later writer. It then always finishes.
+  Task<Status> Promote(std::function<bool()> is_abandoned = [] { return false; });
   // Syncs, and returns the space of deleted files. No operation may be in progress, or follow.
   Task<Status> Close(Duration timeout);
 
@@ -57,7 +63,9 @@ class Mount {
   Task<Status> OpenReader();
   Task<Status> OpenWriter();
   Task<> StartWriterTasks();
-  Task<Status> RunPromotion();
+  Task<Status> StartPromotion(const std::function<bool()>& is_abandoned, Promise<Status> result);
+  Task<> FinishPromotion(std::unique_ptr<Volume> volume, Semaphore::Permit lock,
+                         Promise<Status> result);
   // Operations share the parts, because they may outlast a promotion.
   Task<Errno> RefreshReader(std::shared_ptr<ReaderParts> parts, bool needs_write_through);
   Task<ReadResult> ReadAsReader(std::shared_ptr<ReaderParts> parts, InodeNumber number,
@@ -73,7 +81,8 @@ class Mount {
   Task<> space_check_;
   Task<> trim_;
   Task<> reader_withdrawal_;
-  CoalescedCall promotion_;
+  Semaphore promotion_lock_{1};
+  Task<> promotion_end_;
 };
 
 }  // namespace cleat::cleatfs

@@ -11,7 +11,8 @@ Task<Errno> PromotionHandler::HandleIoctl(fuse_req_t request, InodeNumber number
   if (command != kPromoteIoctl || number != kRootInode) co_return ENOTTY;
   Status status(StatusCode::kPermissionDenied, "that needs root, or the user who mounted it");
   if (const uid_t uid = fuse_req_ctx(request)->uid; uid == 0 || uid == geteuid()) {
-    if (const Errno error = co_await context_.CancelIfKilled(request, WaitForPromotion(status))) {
+    if (const Errno error =
+            co_await context_.CancelIfKilled(request, WaitForPromotion(request, status))) {
       co_return error;
     }
   }
@@ -22,13 +23,28 @@ Task<Errno> PromotionHandler::HandleIoctl(fuse_req_t request, InodeNumber number
   co_return kReplied;
 }
 
-Task<Errno> PromotionHandler::WaitForPromotion(Status& result) {
-  result = co_await promotion_.Call();
+Task<Errno> PromotionHandler::WaitForPromotion(fuse_req_t request, Status& result) {
+  const auto caller = std::make_shared<fuse_req_t>(request);
+  const Promise<Status> promise;
+  promotions_.Add(PromoteMount(caller, promise));
+  result = co_await promise.GetTask();
   co_return 0;
 }
 
-Task<Status> PromotionHandler::PromoteMount() {
-  CLEAT_CO_RETURN_IF_ERROR(co_await context_.mount.Promote());
+Task<> PromotionHandler::PromoteMount(std::weak_ptr<fuse_req_t> caller, Promise<Status> result) {
+  // A caller outside this PID namespace cannot be inspected, so any signal counts.
+  const auto is_abandoned = [&caller] {
+    const std::shared_ptr<fuse_req_t> request = caller.lock();
+    if (!request) return true;
+    const pid_t thread_id = GetThreadId(*request);
+    return thread_id == 0 ? fuse_req_interrupted(*request) != 0 : IsThreadKilled(thread_id);
+  };
+  Status status = co_await context_.mount.Promote(is_abandoned);
+  if (status.ok()) status = co_await writing_start_.Call();
+  result.Set(std::move(status));
+}
+
+Task<Status> PromotionHandler::StartWriting() {
   if (context_.writer != nullptr) co_return Status();
   if (co_await context_.StartWriting([this] { files_.StartFenceMonitor(); }) != 0) {
     co_return Status(StatusCode::kIoError,

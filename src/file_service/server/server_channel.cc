@@ -79,7 +79,8 @@ Task<> ServerChannel::RunRequest(Request request) {
   if (is_serial) ++busy_channel_count_;
   active_data_bytes_ += data_bytes;
   Buffer shared_data({memory_, memory_->data.data() + data_offset}, data_bytes);
-  Reply reply = co_await session_.ExecuteRequest(request, std::move(shared_data), is_serial);
+  Reply reply =
+      co_await session_.ExecuteRequest(request, std::move(shared_data), is_serial, socket_fd_);
   reply.tag = request.tag;
   active_data_bytes_ -= data_bytes;
   memory_->rings.allows_polling.store(busy_channel_count_ <= GetMaxSpinningThreadCount(),

@@ -2,6 +2,7 @@
 
 #include <openssl/crypto.h>
 #include <openssl/hmac.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include "fs/stat.h"
@@ -60,7 +61,8 @@ Reply ListEntries(const cleatfs::Metadata& metadata, OpenedFile& file, const Buf
 
 }  // namespace
 
-Task<Reply> Session::ExecuteRequest(Request request, Buffer shared_data, bool is_serial) {
+Task<Reply> Session::ExecuteRequest(Request request, Buffer shared_data, bool is_serial,
+                                    int socket_fd) {
   Reply reply;
   if (request.operation >= Operation::kClose) {
     reply = co_await ExecuteFileRequest(request, std::move(shared_data), is_serial);
@@ -71,6 +73,8 @@ Task<Reply> Session::ExecuteRequest(Request request, Buffer shared_data, bool is
     if (is_writer) {
       if (const Errno error = co_await mount_.ConfirmMetadata()) reply = {error};
     }
+  } else if (request.operation == Operation::kPromote) {
+    reply = {co_await Promote(socket_fd)};
   } else {
     reply = co_await ExecuteMountRequest(request, std::move(shared_data));
   }
@@ -82,13 +86,11 @@ Task<Reply> Session::ExecuteRequest(Request request, Buffer shared_data, bool is
 }
 
 Task<Reply> Session::ExecuteMountRequest(Request request, Buffer shared_data) {
-  // An attachment and a promotion must work while F3 holds back other calls.
+  // An attachment must work while F3 holds back other calls.
   if (const Errno error = co_await mount_.ConfirmDirectories()) co_return {error};
   switch (request.operation) {
     case Operation::kCheckWriter:
       co_return {mount_.GetWriter() == nullptr ? EROFS : 0};
-    case Operation::kPromote:
-      co_return {co_await Promote()};
     case Operation::kStatFileSystem:
       co_return {StoreResult(MakeStatvfs(co_await mount_.GetUsage()), shared_data)};
     case Operation::kReopen: {
@@ -106,8 +108,12 @@ Task<Reply> Session::ExecuteMountRequest(Request request, Buffer shared_data) {
   }
 }
 
-Task<Errno> Session::Promote() {
-  const Status status = co_await mount_.Promote();
+Task<Errno> Session::Promote(int socket_fd) {
+  const auto has_socket_ended = [socket_fd] {
+    pollfd entry{.fd = socket_fd, .events = POLLRDHUP};
+    return poll(&entry, 1, /*timeout=*/0) > 0;
+  };
+  const Status status = co_await mount_.Promote(has_socket_ended);
   if (status.ok()) co_return 0;
   spdlog::error("cannot promote for user {}: {}", user_.uid, status);
   if (status.code() == StatusCode::kPermissionDenied) co_return EACCES;

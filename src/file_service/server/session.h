@@ -24,7 +24,9 @@ class Session {
 
   // `request` is untrusted, and `shared_data`, which is its data, may change at any time (L1).
   // `is_serial` says that its channel has no other request in progress.
-  Task<Reply> ExecuteRequest(Request request, Buffer shared_data, bool is_serial = true);
+  // A promotion ends with `socket_fd`, which is the channel's.
+  Task<Reply> ExecuteRequest(Request request, Buffer shared_data, bool is_serial = true,
+                             int socket_fd = -1);
 
  private:
   Task<Reply> ExecuteMountRequest(Request request, Buffer shared_data);
@@ -32,7 +34,7 @@ class Session {
   Task<Reply> ExecuteFileRequest(Request request, Buffer shared_data, bool is_serial);
   Task<Reply> ChangeFile(Request request, const OpenedFile& file, Buffer shared_data,
                          bool is_serial);
-  Task<Errno> Promote();
+  Task<Errno> Promote(int socket_fd);
   // `shared_data` receives the FileCapability.
   Reply AddOpenFile(OpenResult result, const Buffer& shared_data);
   FileCapability MakeCapability(cleatfs::InodeNumber number, int64_t flags) const;

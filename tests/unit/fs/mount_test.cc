@@ -18,6 +18,7 @@ class MountTest : public testing::Test, public TestFileSystem {
 
   Task<Result<std::unique_ptr<Volume>>> OpenVolume(AccessMode mode) {
     CLEAT_CO_RETURN_IF_ERROR(open_status_);
+    if (open_delay_ > 0s) co_await Sleep(clock, open_delay_);
     auto volume = std::make_unique<FakeVolume>(scheduler, storage, mode == AccessMode::kWriter);
     if (mode == AccessMode::kWriter) co_await Sleep(clock, writer_open_time_);
     co_return std::move(volume);
@@ -41,6 +42,7 @@ class MountTest : public testing::Test, public TestFileSystem {
   bool HasFile() const { return primary_->GetMetadata().FindInode(file_) != nullptr; }
 
   Status open_status_;
+  Duration open_delay_{};  // Before the fence.
   Duration writer_open_time_ = kCacheLeaseDuration;
   const std::string contents_ = std::string(2 * kMiB, 'a');
   const InodeNumber file_ = CreateFile("file", contents_);
@@ -188,6 +190,26 @@ TEST_F(MountTest, FailedPromotionLeavesReader) {
   EXPECT_EQ(Run(replica_->Promote()).code(), StatusCode::kPermissionDenied);
   EXPECT_EQ(replica_->GetWriter(), nullptr);
   ScanFile(*replica_);
+}
+
+TEST_F(MountTest, PromotionEndsWithItsCallerOrItsTimeout) {
+  open_delay_ = 2 * kPromotionTimeout;
+  bool is_abandoned = false;
+  Task<Status> abandoned = replica_->Promote([&] { return is_abandoned; });
+  Task<Status> destroyed = replica_->Promote();
+  Task<Status> waiting = replica_->Promote();
+  scheduler.RunFor(1s);
+  is_abandoned = true;
+  scheduler.RunFor(1s);
+  destroyed = {};
+  ASSERT_TRUE(abandoned.IsDone());
+  EXPECT_EQ(abandoned.TakeResult().code(), StatusCode::kCancelled);
+  scheduler.RunFor(kPromotionTimeout - 1s);
+  ASSERT_TRUE(waiting.IsDone());
+  EXPECT_EQ(waiting.TakeResult().code(), StatusCode::kTimeout);
+  scheduler.RunFor(4 * open_delay_);
+  EXPECT_EQ(replica_->GetWriter(), nullptr);
+  EXPECT_TRUE(Run(primary_->GetWriter()->CheckNotFenced()).ok());
 }
 
 TEST_F(MountTest, FencedWriterDoesNotAnswerFromCache) {
