@@ -6,7 +6,7 @@ import signal
 import time
 from collections import Counter
 from pathlib import Path
-from typing import Iterable, Iterator
+from typing import Callable, Iterable, Iterator
 
 from harness.command import wait_until
 from outside import replicas
@@ -90,14 +90,14 @@ class Nemesis:
     def sleep_between(self, minimum_s: float, maximum_s: float) -> None:
         time.sleep(self.random.uniform(minimum_s, maximum_s))
 
-    def wait_for_progress(self) -> None:
+    def wait_for_progress(self, is_excused: Callable[[], bool] = lambda: False) -> None:
         """Return once reads and writes have resumed or have exceeded the stall limit, so that
         ending a fault never hides a stall."""
         start_us = get_time_us()
 
         def has_resumed() -> bool:
             self.cluster.check_processes()
-            return (get_time_us() > start_us + STALL_LIMIT_US + 2_000_000 or
+            return (is_excused() or get_time_us() > start_us + STALL_LIMIT_US + 2_000_000 or
                     all(load.has_progressed(start_us + 500_000, self._sites_with_quorum)
                         for load in self.loads))
 

@@ -26,14 +26,19 @@ class Connectivity:
 
 
 class CatchUpObserver:
-    """Finds out when restarted chunkservers have caught up. It queries in the background, because
-    a query blocks while no controller leads, and would delay the next fault."""
+    """Follows the chunks' members, and finds out when restarted chunkservers have caught up. It
+    queries in the background, because a query blocks while no controller leads, and would delay the
+    next fault."""
 
     def __init__(self, cluster: Cluster, chunks: list[Chunk]) -> None:
         self._cluster = cluster
         self._chunks = chunks
         self._catch_ups: dict[str, threading.Event] = {}
         self._stopping = threading.Event()
+        threading.Thread(target=self._follow_members, daemon=True).start()
+
+    def get_chunks(self) -> list[Chunk]:
+        return self._chunks
 
     def expect_restart(self, name: str) -> None:
         """Call while the node is stopped."""
@@ -48,15 +53,22 @@ class CatchUpObserver:
     def stop(self) -> None:
         self._stopping.set()
 
+    def _query_chunks(self) -> list[Chunk]:
+        """Return none if the controllers did not describe all."""
+        chunks = self._cluster.list_chunks(*{chunk.volume for chunk in self._chunks})
+        return chunks if len(chunks) == len(self._chunks) else []
+
+    def _follow_members(self) -> None:
+        while not self._stopping.wait(0.5):
+            self._chunks = self._query_chunks() or self._chunks
+
     def _wait_for_catch_up(self, name: str, ready_count: int, catch_up: threading.Event) -> None:
-        volumes = {chunk.volume for chunk in self._chunks}
         while not self._stopping.wait(0.1):
             # Until the new process has registered, the controller describes its predecessor.
             if self._cluster.count_ready_processes(name) == ready_count:
                 continue
-            chunks = self._cluster.list_chunks(*volumes)
-            if len(chunks) == len(self._chunks) and all(
-                    name in chunk.in_sync for chunk in chunks if name in chunk.replicas):
+            chunks = self._query_chunks()
+            if chunks and all(name in chunk.in_sync for chunk in chunks if name in chunk.replicas):
                 catch_up.set()
                 return
 

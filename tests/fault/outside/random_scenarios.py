@@ -26,9 +26,8 @@ class RandomFaults:
     def __init__(self, nemesis: Nemesis) -> None:
         self._nemesis = nemesis
         self._likely_names = [*nemesis.cluster.nodes, *nemesis.pick_chunk().replicas * 3]
-        self._chunks = nemesis.list_chunks()
         self._outage: contextlib.ExitStack | None = None
-        self._catch_ups = CatchUpObserver(nemesis.cluster, self._chunks)
+        self._catch_ups = CatchUpObserver(nemesis.cluster, nemesis.list_chunks())
         self.active: dict[str, Fault] = {}
 
     def draw_fault(self) -> tuple[str, Fault]:
@@ -45,30 +44,36 @@ class RandomFaults:
             *(Fault(nemesis.cut_links(links), links) for links in partitions)])
 
     def has_quorum(self, added_faults: Iterable[Fault] = ()) -> bool:
-        return has_quorum(self._nemesis.cluster, self._chunks, itertools.chain(
+        return has_quorum(self._nemesis.cluster, self._catch_ups.get_chunks(), itertools.chain(
             *(fault.cut_links for fault in (*self.active.values(), *added_faults))),
             self._catch_ups.list_unconfirmed_names())
 
-    def begin_fault(self, name: str, fault: Fault) -> None:
-        self.active[name] = fault
-        if self._outage is None and not self.has_quorum():
+    def update_outage(self) -> bool:
+        """Return whether stalls are excused. A change of the members can begin or end that too."""
+        has_quorum_now = self.has_quorum()
+        if self._outage is None and not has_quorum_now:
             self._outage = contextlib.ExitStack()
             self._outage.enter_context(self._nemesis.excuse_stalls("no_quorum"))
+        elif self._outage is not None and has_quorum_now:
+            self._outage.close()
+            self._outage = None
+        return not has_quorum_now
+
+    def begin_fault(self, name: str, fault: Fault) -> None:
+        self.active[name] = fault
+        self.update_outage()
         fault.context.__enter__()
 
     def end_fault(self, name: str) -> None:
         if self.active[name].is_crash:
             self._catch_ups.expect_restart(name)
         self.active.pop(name).context.__exit__(None, None, None)
-        if self._outage is not None and self.has_quorum():
-            self._outage.close()
-            self._outage = None
+        self.update_outage()
 
     def end_faults(self) -> None:
         """One by one. Each combination that leaves a quorum stays until requests resume."""
         for name in list(self.active):
-            if self.has_quorum():
-                self._nemesis.wait_for_progress()
+            self._nemesis.wait_for_progress(is_excused=self.update_outage)
             self.end_fault(name)
         self._catch_ups.stop()
 
