@@ -16,9 +16,11 @@ If the probe cannot run, the version decides: the first fix assumed no poll then
 | Reading the system call only where the probe sees no poll | By the source, Linux 6.12 also omits the poll for a file that had `O_NONBLOCK` when it was registered, and a passthrough request does not show what `fcntl` has set |
 | Accepting any call of the `read` and `write` families, as before | io_uring starts a linked request when any system call returns, such as a `write` to a pipe |
 
-**Not covered.** A request that io_uring starts at the end of `io_submit`, `splice`, `sendfile` or `copy_file_range`, or of a call in the same direction on the same file, still passes.
+**K850.** A request that io_uring starts at the end of `io_submit`, of a splice, or of a call in the same direction on the same file still passed, and a new test lost a write that way.
+Where no poll would show it, the mount now also looks for io_uring in `/proc/TID/stack`. Only root may read that, so the bug remains for other users' mounts.
+To them, a loop of `write` calls shows the same request, system call, position and I/O counters.
 
-**Cost.** One or two reads of `/proc` for each such transfer, and a wait until the caller sleeps. On Linux 6.1 that is only after `fcntl(O_DIRECT)`; on 6.12 also for a reader with passthrough. Not measured.
+**Cost.** One to three reads of `/proc` for each such transfer, and a wait until the caller sleeps. On Linux 6.1 that is only after `fcntl(O_DIRECT)`; on 6.12 also for a reader with passthrough. Not measured.
 On 6.1, such a descriptor gives `EINVAL` to a 32-bit program, or if the mount lacks ptrace access.
 
 **Tests.** `test_stable_kernel.py`, which boots Linux 6.1. The guard's tests now run on it too.

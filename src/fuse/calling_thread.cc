@@ -102,6 +102,12 @@ std::optional<bool> IsIoUringWorker(pid_t thread_id) {
   return (ParseStatField(text, kStatFlagsField) & kIoWorkerFlag) != 0;
 }
 
+bool HasIoUringOnStack(pid_t thread_id) {
+  const std::string text = ReadThreadFile(thread_id, "stack");
+  return text.find(" io_read+") != std::string::npos ||
+         text.find(" io_write+") != std::string::npos;
+}
+
 bool LacksCapability(pid_t thread_id, int capability) {
   const auto capabilities = ParseLabeledField(ReadThreadFile(thread_id, "status"), "\nCapEff:", 16);
   return capabilities && (*capabilities >> capability & 1) == 0;

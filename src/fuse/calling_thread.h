@@ -37,6 +37,8 @@ struct SystemCall {
 bool IsThreadKilled(pid_t thread_id);
 // Returns nothing if /proc does not show the thread.
 std::optional<bool> IsIoUringWorker(pid_t thread_id);
+// For a thread that sleeps. Slow, and false unless the mount runs as root.
+bool HasIoUringOnStack(pid_t thread_id);
 bool LacksCapability(pid_t thread_id, int capability);
 // Returns 0 if it is unknown.
 uint64_t ReadInodeNumber(pid_t thread_id, int descriptor);

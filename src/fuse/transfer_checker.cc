@@ -136,6 +136,8 @@ Task<Errno> TransferChecker::CheckNotIoUring(Transfer transfer, DirectIoFile& fi
         io_uring_support_->polls_before_transfer && (transfer.file.flags & O_NONBLOCK) == 0;
     if (!call && !would_have_polled) kind = ClassifyUnknownCaller();
     if (call && !IsPartOfCall(transfer, *call)) kind = CallerKind::kIoUring;
+    // It may also follow a call that would explain it.
+    if (!would_have_polled && HasIoUringOnStack(transfer.thread_id)) kind = CallerKind::kIoUring;
   }
   if (kind == CallerKind::kOther) co_return 0;
   if (kind == CallerKind::kIoUring && transfer.is_write && !transfer.UsesPageCache() &&

@@ -28,10 +28,19 @@ def test_appends_over_trailer_starve_reads():
     """K729: each append of the writer replaces the file's last byte, as for a JSON array or an
     archive's trailer. A reader on a link of 250 Mbit/s reads the first MiB, which never changes.
     Control: the appends start at the end of the file."""
+    check_reads_beside_appends(4 * MIB)
+
+
+def test_appends_over_trailer_starve_reads_of_end():
+    """K851: the same, but the read includes the end of the file."""
+    check_reads_beside_appends(MIB * 3 // 4)
+
+
+def check_reads_beside_appends(initial_size):
     cluster = start_cluster()
     create_file_system(cluster)
     writer_path, _ = start_mount(cluster, "writer")
-    write_and_sync(writer_path / "records", os.urandom(4 * MIB) + b"]")
+    write_and_sync(writer_path / "records", os.urandom(initial_size) + b"]")
     group_id = get_group_id("reader")
     limit_client_bandwidth(f"meta skgid {group_id}", 250)
     path, _ = start_mount(cluster, "reader", "--read-only",

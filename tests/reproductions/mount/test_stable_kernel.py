@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shlex
 import shutil
 import tempfile
 from pathlib import Path
@@ -141,6 +142,26 @@ def test_io_uring_is_recognized_in_other_call_on_stable_kernel():
     stored = [int(value) for value in contents.split()[1:]]
     check_outcome(stored == acknowledged,
                   f"expected the acknowledged blocks {acknowledged}; the file has {stored}")
+
+
+@pytest.mark.parametrize("user", ["root", "nobody"])
+def test_io_uring_passes_as_write_to_same_file(user):
+    """K850: io_uring starts a write at the file position when its thread's write(2) to that file
+    returns, twice. `user` runs the mount and the caller.
+
+    Trigger: fcntl(2) sets O_DIRECT. Control: open(2) sets it."""
+    script = ("start_mount writer\n"
+              + make_transfer_command("/run/writer/log", os.O_WRONLY | os.O_CREAT, "write",
+                                      "after-write", 2)
+              + "report $(stat --format %s /run/writer/log)\n")
+    transfers, size = run_script(
+        "start_mount setup; chmod 777 /run /run/setup /dev/fuse\n"
+        "install --mode=644 $CLEAT_CONFIG /run/config; CLEAT_CONFIG=/run/config\n"
+        "mkdir /run/bin; cp $(which cleat transfer_at_position) /run/bin; PATH=/run/bin:$PATH\n"
+        "export -f wait_until_ready start_mount report\n"
+        f"setpriv --reuid={user} bash -c {shlex.quote(script)}")
+    expected = sum(4096 + max(length, 0) for length, _ in parse_transfers(transfers))
+    check_outcome(int(size) == expected, f"expected {expected} bytes; the file has {size}")
 
 
 def test_killed_container_blocks_sync_on_stable_kernel():

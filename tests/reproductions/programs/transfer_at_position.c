@@ -4,6 +4,7 @@
 //   position, vectored, worker, registered: io_uring with the offset -1; also with an iovec,
 //     IOSQE_ASYNC, or IOSQE_FIXED_FILE
 //   after-pipe: as position, linked to a poll that a write(2) to a pipe completes
+//   after-write: the same, but that write(2) is to the file itself
 //   short: as position, with 4 KiB
 //   explicit: io_uring with the offset that the position should have
 //   rewind, aio, synchronous: io_uring, Linux AIO, or pread(2) or pwrite(2), with the offset 0
@@ -15,11 +16,13 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/inotify.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 static struct io_uring ring;
 static int descriptor, is_write;
+static const char* path;
 
 static long run_aio_transfer(struct iovec buffer) {
   static aio_context_t context;
@@ -51,10 +54,14 @@ static long run_transfer(const char* method, struct iovec buffer, long position)
   long offset = strcmp(method, "explicit") == 0 ? position : -1;
   if (strcmp(method, "rewind") == 0) offset = 0;
   struct io_uring_sqe* entry = io_uring_get_sqe(&ring);
-  const int follows_poll = strcmp(method, "after-pipe") == 0;
-  int pipe_ends[2];
+  const int follows_poll = strncmp(method, "after-", 6) == 0;
+  int pipe_ends[2] = {-1, descriptor};
+  if (strcmp(method, "after-pipe") == 0 && pipe(pipe_ends) != 0) exit(2);
+  if (strcmp(method, "after-write") == 0) {
+    pipe_ends[0] = inotify_init();
+    if (inotify_add_watch(pipe_ends[0], path, IN_MODIFY) < 0) exit(2);
+  }
   if (follows_poll) {
-    if (pipe(pipe_ends) != 0) exit(2);
     io_uring_prep_poll_add(entry, pipe_ends[0], POLLIN);
     entry->flags = IOSQE_IO_LINK | IOSQE_CQE_SKIP_SUCCESS;
     entry = io_uring_get_sqe(&ring);
@@ -82,7 +89,8 @@ static long run_transfer(const char* method, struct iovec buffer, long position)
 
 int main(int argument_count, char** arguments) {
   if (argument_count < 6) return 2;
-  descriptor = open(arguments[1], atoi(arguments[2]), 0644);
+  path = arguments[1];
+  descriptor = open(path, atoi(arguments[2]), 0644);
   is_write = strcmp(arguments[3], "write") == 0;
   const long length = atol(arguments[4]);
   if (descriptor < 0 || io_uring_queue_init(8, &ring, 0) != 0 ||
