@@ -7,7 +7,7 @@
 **Cause.** A promotion ran on without a caller, and its first step had no timeout. The mount helper started its daemon in another session, which no signal to `mount` reached.
 
 **Fix.** Until its open has succeeded, `Mount::Promote` runs in its caller's task, checks every 20 ms and before the open that the caller exists, and ends 35 s after its arrival. It then always finishes. Only a client fences, so a late copy of the open does no harm.
-The mount's daemon stays in the caller's process group until it is ready.
+The mount's daemon stays in the caller's process group until it is ready. That was not enough for a signal to `mount` alone, so until then it also watches that process.
 
 **Cost.** A promotion that waits 35 s fails, and must be repeated. One that is cancelled during its fences may leave the volume without a writer.
 

@@ -1,7 +1,12 @@
 // `cleat mkfs`, `cleat mount`, `cleat promote` and `cleat fsck`.
 
+#include <absl/cleanup/cleanup.h>
+#include <poll.h>
 #include <spdlog/spdlog.h>
+#include <sys/syscall.h>
 #include <unistd.h>
+
+#include <csignal>
 
 #include "base/parse.h"
 #include "cli/admin_session.h"
@@ -15,6 +20,7 @@
 #include "fs/maintenance.h"
 #include "fuse/promotion.h"
 #include "fuse/session.h"
+#include "io/unique_fd.h"
 #include "rpc/admin_methods.h"
 
 namespace cleat {
@@ -25,6 +31,7 @@ struct FileSystemOptions {
   std::string metrics_address;
   bool force = false;
   bool detaches = false;
+  uint32_t caller_pid = 0;
   cleatfs::MountOptions mount;
 };
 
@@ -142,10 +149,24 @@ void DetachFromCaller() {
   std::ignore = write(STDOUT_FILENO, kLine.data(), kLine.size());
 }
 
+// A signal to mount(8) alone does not reach this process.
+Task<> TerminateWithCaller(IoThread& thread, pid_t caller_pid) {
+  const UniqueFd caller(static_cast<int>(syscall(SYS_pidfd_open, caller_pid, 0)));
+  if (!caller && errno != ESRCH) co_return;
+  if (caller) co_await thread.WaitForDescriptor(caller.get(), POLLIN);
+  kill(getpid(), SIGTERM);
+}
+
 Status RunMount(const GlobalOptions& global, const FileSystemOptions& options) {
   // Everything that can be checked precedes the open, which fences the present writer.
   CLEAT_ASSIGN_OR_RETURN(const ClientConfig config, LoadClientConfig(global.config));
   CLEAT_ASSIGN_OR_RETURN(const auto client, ClientThread::Start(config));
+  IoThread& thread = client->GetIoThread();
+  Task<> caller_watch;
+  const absl::Cleanup end_watch = [&] { thread.RunAndWait([&] { caller_watch = {}; }); };
+  if (const auto pid = static_cast<pid_t>(options.caller_pid); pid != 0) {
+    thread.RunAndWait([&] { caller_watch = TerminateWithCaller(thread, pid); });
+  }
   CLEAT_ASSIGN_OR_RETURN(const VolumeId id, CheckSuperblock(*client, options.volume_name));
   VolumeMonitor monitor(client->GetIoThread(), {"mount", options.volume_name, config.io.tls});
   CLEAT_RETURN_IF_ERROR(monitor.Start(options.metrics_address));
@@ -160,10 +181,10 @@ Status RunMount(const GlobalOptions& global, const FileSystemOptions& options) {
   const auto open_volume = std::bind_front(&PinnedVolumeOpener::OpenVolume, &opener);
   spdlog::info("mounting volume {} on {}", options.volume_name, mount.directory.string());
 
-  IoThread& thread = client->GetIoThread();
   const Promise<Status> stop;
   Task<Status> running = CallAndWait(thread, [&] {
     const auto report_ready = [&] {
+      caller_watch = {};
       if (options.detaches) DetachFromCaller();
       process.ReportReady();
     };
@@ -214,6 +235,8 @@ void DefineFileSystemCommands(Command cleat) {
                   "Admit other users, subject to file modes (always on for root)");
   mount.AddOption("--detach", options.detaches,
                   "For mount.cleat: once ready, start a new session and print `ready`");
+  mount.AddOption("--caller-pid", options.caller_pid,
+                  "For mount.cleat: stop if this process ends before the mount is ready");
   mount.AddOption("--ignore-syncfs", options.mount.ignore_syncfs,
                   "Always write behind; sync and syncfs may then skip open files");
   mount.AddOption("--assume-no-io-uring", options.mount.assume_no_io_uring,

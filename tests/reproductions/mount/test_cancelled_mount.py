@@ -3,6 +3,8 @@
 import os
 import time
 
+import pytest
+
 from harness.command import CLEAT
 from testbed.cluster import get_group_id, start_cluster
 from testbed.mount_commands import install_mount_helper, list_mount_entries, mount_volume
@@ -11,9 +13,11 @@ from testbed.network import filter_packets
 from testbed.outcome import IS_CONTROL, check_outcome
 
 
-def test_cancelled_mount_fences_no_later_writer():
+@pytest.mark.parametrize("target", ["group", "process"])
+def test_cancelled_mount_fences_no_later_writer(target):
     """K669: a host's link is down, so `timeout` ends its mount command after 3 s, with SIGTERM to
-    the whole process group. Another host then becomes the writer, and the first link returns.
+    the whole process group or only to that process. Another host then becomes the writer, and the
+    first link returns.
 
     Trigger: the command is `mount -t cleat`. Control: it is `cleat mount`."""
     cluster = start_cluster()
@@ -22,8 +26,9 @@ def test_cancelled_mount_fences_no_later_writer():
     (first := cluster.root / "first").mkdir()
     command = ([CLEAT, "mount", "db", first] if IS_CONTROL else
                ["mount", "--no-mtab", "-t", "cleat", "-o", f"config={cluster.config}", "db", first])
+    flags = ["--foreground"] if target == "process" else []
     with filter_packets("link", f"meta skgid {get_group_id('writer')}"):
-        status = cluster.spawn_process("timeout", "3", *command,
+        status = cluster.spawn_process("timeout", *flags, "3", *command,
                                        group=get_group_id("writer")).wait(30)
         assert status == 124 and not list_mount_entries(first), status
         second, _ = mount_volume(cluster, "db")
