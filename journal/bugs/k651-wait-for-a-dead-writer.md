@@ -20,7 +20,7 @@ commit for this wait, and was not built. A right answer outranks the bound, so t
 If A is damaged instead, the first history has two destroyed copies, which the guarantees do not cover. The chunk waits there too, by choice ([K641](k641-damaged-holder-ends-the-wait.md)).
 
 **What was narrowed.** The wait needs all of these: only two members answer; one is unconfirmed; neither is the last primary's process; and a writer whose open completed has neither reported nor closed. K647 to K650 removed
-waits outside these conditions. Evidence is also missing after a restore until a writer has written, and beside a known copy (`src/replication/README.md`).
+waits outside these conditions. Evidence is also missing after a close with an unanswered write (K320), after a restore until a writer has written, and beside a known copy (`src/replication/README.md`).
 
 **Tests.** `WitnessTest.DISABLED_DeadWriterDelaysNoFailover` is the second history, and is expected to fail. `FencedWriterIsNoWitnessForItsDeadSuccessor` and `NewWriterIsNoWitnessForItsDeadPredecessor` are
 the first. The model's `MERGE_WITHOUT_WITNESS` shows the loss.

@@ -23,6 +23,10 @@ proto::ReportUseRequest VolumeUse::BuildCloseReport() {
   const std::span<const AcknowledgedRecords> records = router_.GetAcknowledgedRecords();
   for (uint64_t chunk_index = 0; chunk_index < records.size(); ++chunk_index) {
     if (!records[chunk_index].GetRuns().empty()) AddWitnessReport(request, chunk_index);
+    // A reader may have seen such a write, and nobody will repeat it.
+    if (!writer_.ListUnansweredWrites(chunk_index).empty()) {
+      request.set_has_unidentified_acknowledgments(true);
+    }
   }
   return request;
 }

@@ -221,21 +221,24 @@ class Router {
 
   // A leader that cannot reach etcd still records a report: its term may continue afterwards.
   void ServeUseReports() {
-    rpc_.Serve(
-        kReportUse, [&leader = leader_, slot = pending_slot_](
-                        Packet<proto::ReportUseRequest>&& request, const Responder& responder) {
-          Status status;
-          if (leader && CheckRequestCluster(leader->GetContext(), request.body).ok()) {
-            status = ReportUse(leader->GetContext(), request.body, responder.GetPeer());
-          }
-          if (!CheckLeadership(leader.get(), request.body, responder)) return;
-          if (!status.ok() || !kWriters.Contains(responder.GetPeer().role)) {
-            return responder.SendStatus(status);
-          }
-          leader->AddRequest(RespondLater<proto::ReportUseResponse>(
-              responder,
-              StoreUse(leader->GetContext(), std::move(request.body), responder.GetPeer()), slot));
-        });
+    rpc_.Serve(kReportUse, [&leader = leader_, slot = pending_slot_](
+                               Packet<proto::ReportUseRequest>&& request,
+                               const Responder& responder) {
+      Status status;
+      if (leader && CheckRequestCluster(leader->GetContext(), request.body).ok()) {
+        status = ReportUse(leader->GetContext(), request.body, responder.GetPeer());
+      }
+      if (!CheckLeadership(leader.get(), request.body, responder)) return;
+      if (!status.ok() || !kWriters.Contains(responder.GetPeer().role)) {
+        return responder.SendStatus(status);
+      }
+      if (static_cast<size_t>(slot.use_count()) > kMaxPendingRequests) {
+        return responder.SendStatus({StatusCode::kUnavailable, "too many requests are pending"});
+      }
+      leader->AddRequest(RespondLater<proto::ReportUseResponse>(
+          responder, StoreUse(leader->GetContext(), std::move(request.body), responder.GetPeer()),
+          slot));
+    });
   }
 
  private:

@@ -283,6 +283,7 @@ Task<> DeleteFiles(FaultContext& context) {
   const uint64_t damage_count = context.damage_count;
   const auto suffix = context.random.DrawChoice<std::string_view>({"", "", ".log", ".image"});
   spdlog::info("fault: deleting the files *{} of {}", suffix, node.GetName());
+  RecordFileDamage(node, suffix);
   node.machine.GetDrive().DeleteFiles(suffix);
   if (suffix.empty()) node.disk_change = DiskChange::kReplaced;
   co_await RestartAfterFileLoss(context, node);

@@ -10,7 +10,7 @@ namespace {
 using ClosedWriterTest = ScenarioTest;
 
 // K360
-TEST_F(ClosedWriterTest, UncommittedWriteDoesNotStopAFailover) {
+TEST_F(ClosedWriterTest, UncommittedWriteDoesNotCountAsLost) {
   StartCluster({}, /*cell_count=*/2, kBlockBytes);
   RecordedClient& writer = OpenClient(AccessMode::kWriter);
   RecordedClient& reader = OpenClient(AccessMode::kReader);
@@ -33,8 +33,13 @@ TEST_F(ClosedWriterTest, UncommittedWriteDoesNotStopAFailover) {
   simulation.RunFor(1s);
 
   for (Node* backup : backups) cluster->StartNode(*backup);
+  // K320. The write may have been read. A removal ends that wait, unless a record counts as lost.
+  simulation.RunFor(5s);
+  ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().RemoveNode(primary.GetName())).status()));
   ASSERT_TRUE(IsOk(cluster->RunTask(reader.ReadAll()).status()));
   cluster->StartNode(primary);
+  ASSERT_TRUE(
+      IsOk(cluster->RunTask(GetAdministrator().SetDraining(primary.GetName(), false)).status()));
   CheckContents();
 }
 

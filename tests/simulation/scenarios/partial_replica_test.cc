@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "chunkserver/peer_messages.h"
+#include "rpc/routing_methods.h"
 #include "rpc/startup_relay.h"
 #include "simulation/harness/message_decoding.h"
 #include "simulation/scenarios/scenario_test.h"
@@ -237,6 +238,12 @@ TEST_F(PartialReplicaTest, ResumedCopyDoesNotCheckpointVoidRecordsOfHolder) {
 
   // Only `current` logs this write, and its writer never repeats it.
   is_dropped_too = [&](const NetworkPort& receiver, const Message& sent) {
+    // As in release 0.3.0, the close omits that write. The merge would otherwise wait for
+    // `current`.
+    if (auto report = MatchMessage(sent, kReportUse)) {
+      report->body.clear_has_unidentified_acknowledgments();
+      const_cast<Message&>(sent).header = EncodeHeader(GetEnvelope(sent), report->body);
+    }
     return MatchMessage(sent, kBeginCopy) || receiver.machine == lagging->GetName();
   };
   SimulatedDrive& drive = primary->machine.GetDrive();

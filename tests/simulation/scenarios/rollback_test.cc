@@ -62,8 +62,18 @@ TEST_F(UnansweredWriteTest, ReadWaitsForASlowRepetition) {
 }
 
 // K320
-TEST_F(UnansweredWriteTest, DISABLED_SurvivesWithoutARepetition) {
+TEST_F(UnansweredWriteTest, SurvivesTheCloseOfItsWriter) {
   writer->Close();
+  simulation.Schedule(15s, [this] { primary->process->Resume(); });
+  ExpectSameContentsAfterFailover();
+}
+
+// What remains of K320.
+TEST_F(UnansweredWriteTest, DISABLED_SurvivesWithoutARepetition) {
+  cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& sent) {
+    return MatchMessage(sent, kWrite) ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  simulation.Schedule(15s, [this] { primary->process->Resume(); });
   ExpectSameContentsAfterFailover();
 }
 
