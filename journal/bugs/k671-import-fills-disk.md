@@ -8,6 +8,11 @@
 
 **Fix.** The temporary snapshot is admitted on a full disk. The import lists its changes, deletes it, discards those ranges, and only then rewrites them from the guard. The write's check for a fence times out after 1 s.
 
-**Cost.** The list of changed ranges is in memory, at 24 bytes each. The rewrite needs as much space as the import has overwritten or discarded; if other volumes have taken that, repeat the import once it is free.
+**Failed attempt.** That alone left the volume locked if the import had overwritten data (2 of 2 attempts). A disk admits writes beyond its threshold by what its log holds, so the rewrite
+lacked the last few MiB. Its last writes may now use half of the disks' reserve. A revert that still fails discards its partial copy, so that other volumes can write.
 
-**Tests.** `test_import_that_fills_disks_is_cancelled`.
+**Cost.** The list of changed ranges is in memory, at 24 bytes each. The rewritten ranges take space beside the base snapshot's, so the disks can stay full until you delete that or other data.
+The rewrite needs as much space as the import has overwritten or discarded. If other volumes have taken it, the volume stays locked until it is free and you repeat the import.
+Only a record that drops a chunk's newest layer would avoid that, and it needs a new log format.
+
+**Tests.** `test_import_that_fills_disks_is_cancelled`, `test_overwriting_import_that_fills_disks_is_cancelled`.

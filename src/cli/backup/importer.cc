@@ -119,6 +119,7 @@ Result<bool> Importer::TakeOverImport(const proto::SnapshotList& list) {
   }
   CLEAT_RETURN_IF_ERROR(RevertToGuard(current_list));
   if (imported != nullptr) return false;  // It was deleted, so the checks were of other contents.
+  CLEAT_RETURN_IF_ERROR(ReopenVolume());  // The stream must not use the disks' reserve.
   CLEAT_RETURN_IF_ERROR(FinishImport(ApplyStream()));
   return true;
 }
@@ -283,7 +284,9 @@ Status Importer::RevertToGuard(const proto::SnapshotList& list) {
                          session_.Run([&] { return ListAllChanges({guard.get(), *current}); }));
   current.reset();
   CLEAT_RETURN_IF_ERROR(DeleteSnapshot(temporary));
-  return session_.Run([&] { return RevertChanges(std::move(changes), *guard, *volume_); });
+  return session_.Run([&] {
+    return RevertChanges(std::move(changes), *guard, *volume_, list.reserve_bytes() / 2);
+  });
 }
 
 Status Importer::DeleteOwnVolume() {

@@ -24,6 +24,17 @@ Status MakeNotCreatedError(const proto::CreateSnapshotRequest& request,
           request.name(), marker.DescribeDelay()};
 }
 
+uint64_t FindMinReserveBytes(const VolumeState& volume) {
+  uint64_t min_bytes = UINT64_MAX;
+  for (const ChunkState& chunk : volume.chunks) {
+    for (const NodeState* node : std::span(chunk.nodes).first(kReplicaCount)) {
+      if (node == nullptr || !node->is_up) continue;
+      min_bytes = std::min(min_bytes, node->session.stats.low_space_bytes());
+    }
+  }
+  return min_bytes == UINT64_MAX ? 0 : min_bytes;
+}
+
 // Returns the ID that an earlier attempt has stored, or zero if the request may add its snapshot
 // once none is pending. Checks the claim first: two imports of one stream share its identity.
 Result<SnapshotId> FindEarlierAttempt(const VolumeState& volume,
@@ -113,6 +124,7 @@ Task<Result<proto::SnapshotList>> SnapshotService::ListSnapshots(
   proto::SnapshotList list;
   list.set_volume_id(volume->GetId().value);
   list.set_writer_epoch(volume->record.writer_epoch());
+  list.set_reserve_bytes(FindMinReserveBytes(*volume));
   list.set_is_awaiting_import(IsAwaitingImport(volume->record));
   for (const proto::Snapshot& snapshot : volume->record.snapshots()) {
     *(IsPending(snapshot) ? list.add_pending_snapshots() : list.add_snapshots()) = snapshot;

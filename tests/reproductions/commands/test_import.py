@@ -290,3 +290,24 @@ def test_export_replaces_no_file():
                   f"""expected one of two exports to one file to fail; they gave
                   "{first_export.get_last_log_line()}" and "{get_output(second_export)}", and the
                   file has {path.stat().st_size} bytes""")
+
+
+def test_overwriting_import_that_fills_disks_is_cancelled():
+    """K671: an incremental import overwrites more data than the disks have free space, so its
+    revert needs all that it has freed. Control: larger disks, and a truncated export."""
+    cluster = start_cluster("--controllers", 1, "--log-size", "16MiB")
+    data_size = 70 * MIB
+    full_path, incremental_path = export_chain(cluster, data_size)
+    cluster.run("volume", "delete", "db", "--force")
+    assert poll_until(lambda: not any(cluster.directory.glob("*/data/*.image")))
+    for name in CHUNKSERVERS:
+        restart_on_disk(cluster, name, 400 if IS_CONTROL else 150)
+    cluster.wait_until_healthy()
+    if IS_CONTROL:
+        os.truncate(incremental_path, incremental_path.stat().st_size - 1)
+    cluster.run("snapshot", "import", full_path, "restored")
+    error = cluster.get_error("snapshot", "import", incremental_path, "restored")
+    contents = describe_contents("restored", data_size)
+    check_outcome(contents == "m" * (data_size // MIB),
+                  f"""expected only "m" in each MiB; the import gave {error[-300:]}, and the volume
+                  gave {contents}""")
