@@ -22,7 +22,6 @@ namespace {
 
 // A clone's log continues above every seq in its layers. The replicas of a chunk may know slightly
 // different bounds for one cut, and rounding gives them the same checkpoint.
-constexpr Seq kCloneSeqAlignment = Seq{1} << 32;
 // Shared layers are not merged, and each is listed in the metadata entries.
 constexpr size_t kMaxCloneLayers = 1024;
 
@@ -59,7 +58,8 @@ class LocalStore final : public Store {
                  scheduler_,
                  tasks_,
                  GetFilePrefix(options.shard_index),
-                 options.merges_layers},
+                 options.merges_layers,
+                 options.rebuilds_summaries},
         last_image_id_(log_.GetGeneration() << 32),
         failure_timer_(runtime.clock) {}
 

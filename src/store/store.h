@@ -12,6 +12,9 @@
 
 namespace cleat {
 
+// Y8. The log of a clone begins at a positive multiple of this.
+inline constexpr Seq kCloneSeqAlignment = Seq{1} << 32;
+
 struct StoreOptions {
   uint32_t shard_index = 0;  // Above 0 only in a directory whose logs are not merged yet.
   uint64_t log_bytes = 1 * kGiB;
@@ -19,8 +22,9 @@ struct StoreOptions {
   size_t max_open_image_count = kMaxOpenImageFiles;  // Beyond those that are in use.
   // See DiskScheduler::LimitOperationBytes. IoOptions::bulk_write_latency needs it off.
   bool splits_transfers = true;
-  bool upgrades_images = true;  // Those of earlier releases, in the background.
-  bool merges_layers = true;    // Those of deleted snapshots, in the background.
+  bool upgrades_images = true;      // Those of earlier releases, in the background.
+  bool merges_layers = true;        // Those of deleted snapshots, in the background.
+  bool rebuilds_summaries = false;  // Damaged ones of layers, for an export. See Image.
 };
 
 struct StoreStats {

@@ -1,6 +1,8 @@
 // `cleat inspect`: what a stopped chunkserver would recover from its data directory.
 
+#include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
@@ -54,10 +56,25 @@ Status CreateExportDirectory(const InspectOptions& options) {
             options.export_directory.string()};
   }
   umask(S_IRWXG | S_IRWXO);  // The directory may exist, and be readable by others.
+  std::vector<fs::path> new_directories;
+  for (fs::path path = options.export_directory; path.has_relative_path() && !FileExists(path);
+       path = path.parent_path()) {
+    new_directories.push_back(path);
+  }
   CLEAT_RETURN_IF_ERROR(CreatePrivateDirectory(options.export_directory));
+  for (const fs::path& path : new_directories) CLEAT_RETURN_IF_ERROR(SyncParentDirectory(path));
   if (fs::is_empty(options.export_directory, error)) return {};
   return {StatusCode::kAlreadyExists, "--export {} is not an empty directory",
           options.export_directory.string()};
+}
+
+// Also syncs the directory entry of `path`.
+Status SyncFile(const fs::path& path) {
+  const UniqueFd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file.get() < 0 || fsync(file.get()) != 0) {
+    return Status::FromErrno(errno, fmt::format("cannot sync {}", path.string()));
+  }
+  return SyncParentDirectory(path);
 }
 
 // Writes the bytes of `range` that are not zeros to `file`. Adds those that are damaged or
@@ -162,8 +179,10 @@ class Inspector {
  private:
   Task<Status> InspectShard(Disk& disk, const std::vector<std::string>& files,
                             uint32_t shard_index) {
-    StoreOptions store_options{
-        .shard_index = shard_index, .upgrades_images = false, .merges_layers = false};
+    StoreOptions store_options{.shard_index = shard_index,
+                               .upgrades_images = false,
+                               .merges_layers = false,
+                               .rebuilds_summaries = true};
     if (const Result<LogFile> log = co_await LogFile::Open(disk, shard_index); log.ok()) {
       store_options.log_bytes = log->GetSuperblock().log_bytes;
     }
@@ -249,18 +268,31 @@ class Inspector {
       images.image_id = std::stoull(match[3], nullptr, 16);
       images.paths[match[4].matched ? std::stoull(match[4]) : 0] = options_.data_directory / name;
     }
+    std::map<fs::path, std::vector<uint64_t>> hidden_layers;
     for (const auto& [path, images] : replicas) {
       RangeSet damage;
-      const Status status = SalvageImage(images, export_ranges_, path, damage);
-      AddIfError(status);
-      if (!status.ok()) continue;
+      const auto hidden_numbers = SalvageImage(images, export_ranges_, path, damage);
+      AddIfError(hidden_numbers.status());
+      if (!hidden_numbers.ok()) continue;
+      hidden_layers[path] = *hidden_numbers;
       AddExport(images_.emplace_back(), path, damage);
       errors_.push_back(fmt::format("{} lacks the writes that only the log has", path.string()));
-      if (images.paths.begin()->first != 0) {
-        errors_.push_back(
-            fmt::format("if {} is of a clone, it lacks the blocks of its snapshot", path.string()));
-      }
     }
+    // These come last, as the export directory may run out of space.
+    for (const auto& [path, numbers] : hidden_layers) {
+      for (const uint64_t number : numbers) ExportLayer(replicas.at(path), number, path);
+    }
+  }
+
+  void ExportLayer(const ImageFiles& images, uint64_t number, const fs::path& image_export) {
+    const fs::path path = fmt::format("{}-layer-{}", image_export.string(), number);
+    RangeSet damage;
+    const Status status = SalvageLayer(images, number, export_ranges_, path, damage);
+    AddIfError(status);
+    if (!status.ok()) return;
+    AddExport(images_.emplace_back(), path, damage);
+    errors_.push_back(fmt::format(
+        "{} has the blocks of an earlier snapshot, which clones may share", path.string()));
   }
 
   void AddExport(ReportJson& entry, const fs::path& path, const RangeSet& damage) {
@@ -272,6 +304,7 @@ class Inspector {
     }
     entry["export_file"] = path.string();
     entry["missing_ranges"] = ranges;
+    AddIfError(SyncFile(path));
     if (damage.IsEmpty()) return;
     AddIfError({StatusCode::kCorruptData, "{} has zeros instead of the damaged bytes {}",
                 path.string(), fmt::join(range_texts, ", ")});

@@ -7,6 +7,7 @@
 
 #include "io/unique_fd.h"
 #include "store/image/image_salvage.h"
+#include "store/store.h"
 #include "store/transfer/block_encoding.h"
 
 namespace cleat {
@@ -77,20 +78,71 @@ bool ReadImageBlock(const UniqueFd& image, uint64_t offset, std::string& block) 
                         kBlockBytes);
 }
 
+Result<SalvagedLayer> CopyLayer(const ImageFiles& images, uint64_t layer_number,
+                                const RangeSet& lower_spans, const SalvageFile& file) {
+  const std::filesystem::path& path = images.paths.at(layer_number);
+  // If the file does not open, every page is damaged, and later layers are still exported.
+  const UniqueFd image(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  return SalvageImageBlocks(std::bind_front(ReadImageBlock, std::cref(image)), images.image_id,
+                            lower_spans, file);
+}
+
+// Y8. Only the lost log names the files of a clone's lower layers.
+bool MayBeClone(const ImageFiles& images, Seq highest_seq) {
+  return images.paths.begin()->first != 0 &&
+         (highest_seq >= kCloneSeqAlignment || highest_seq == 0);
+}
+
+bool OverlapsAny(ByteRange range, const RangeSet& set) {
+  const auto next = std::ranges::upper_bound(set.GetRanges(), range.offset, {}, &ByteRange::end);
+  return next != set.GetRanges().end() && next->Overlaps(range);
+}
+
+Status WriteDamageOutside(const RangeSet& spans, const SalvageFile& file) {
+  RangeSet unknown;
+  unknown.Insert({0, kChunkBytes});
+  for (const ByteRange span : spans.GetRanges()) unknown.Erase(span);
+  for (const ByteRange range : unknown.GetRanges()) CLEAT_RETURN_IF_ERROR(file.WriteDamage(range));
+  return {};
+}
+
 }  // namespace
 
-Status SalvageImage(const ImageFiles& images, const std::vector<ByteRange>& ranges,
-                    const std::filesystem::path& path, RangeSet& damage) {
+Result<std::vector<uint64_t>> SalvageImage(const ImageFiles& images,
+                                           const std::vector<ByteRange>& ranges,
+                                           const std::filesystem::path& path, RangeSet& damage) {
   SalvageFile file(path, ranges, damage);
   CLEAT_RETURN_IF_ERROR(file.CreateFile());
-  for (const auto& [layer_number, image_path] : images.paths) {
-    const UniqueFd image(open(image_path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (image.get() < 0) return Status::FromErrno(errno, image_path.string());
-    CLEAT_RETURN_IF_ERROR(
-        SalvageImageBlocks(std::bind_front(ReadImageBlock, std::cref(image)), images.image_id,
-                           /*has_lower_layer=*/layer_number != images.paths.begin()->first, file));
+  RangeSet spans;
+  Seq highest_seq = 0;
+  std::map<uint64_t, RangeSet> visible_blocks;  // Of the layers that nothing hides so far.
+  std::vector<uint64_t> hidden_numbers;
+  for (const auto& [number, image_path] : images.paths) {
+    CLEAT_ASSIGN_OR_RETURN(SalvagedLayer layer, CopyLayer(images, number, spans, file));
+    for (const ByteRange span : layer.spans.GetRanges()) spans.Insert(span);
+    highest_seq = std::max(highest_seq, layer.highest_seq);
+    std::erase_if(visible_blocks, [&](const auto& lower) {
+      const bool is_hidden = std::ranges::any_of(lower.second.GetRanges(), [&](ByteRange range) {
+        return OverlapsAny(range, layer.replaced);
+      });
+      if (is_hidden) hidden_numbers.push_back(lower.first);
+      return is_hidden;
+    });
+    visible_blocks[number] = std::move(layer.allocated);
   }
-  return {};
+  if (MayBeClone(images, highest_seq)) CLEAT_RETURN_IF_ERROR(WriteDamageOutside(spans, file));
+  return hidden_numbers;
+}
+
+Status SalvageLayer(const ImageFiles& images, uint64_t layer_number,
+                    const std::vector<ByteRange>& ranges, const std::filesystem::path& path,
+                    RangeSet& damage) {
+  SalvageFile file(path, ranges, damage);
+  CLEAT_RETURN_IF_ERROR(file.CreateFile());
+  CLEAT_ASSIGN_OR_RETURN(const SalvagedLayer layer, CopyLayer(images, layer_number, {}, file));
+  if (layer_number == images.paths.begin()->first && !MayBeClone(images, layer.highest_seq))
+    return {};
+  return WriteDamageOutside(layer.spans, file);
 }
 
 Task<BlockFragments> SalvageFragments(Runtime& runtime, StoredReplica& replica, uint64_t offset) {

@@ -21,9 +21,15 @@ struct ImageFiles {
   std::map<uint64_t, std::filesystem::path> paths;  // By layer number.
 };
 
-// Writes the blocks of an image file, without the store's log. Blocks meanwhile.
-Status SalvageImage(const ImageFiles& images, const std::vector<ByteRange>& ranges,
-                    const std::filesystem::path& path, RangeSet& damage);
+// Writes the blocks of the image files, without the store's log. Blocks meanwhile. Returns the
+// numbers of the layers with blocks that a later layer hides.
+Result<std::vector<uint64_t>> SalvageImage(const ImageFiles& images,
+                                           const std::vector<ByteRange>& ranges,
+                                           const std::filesystem::path& path, RangeSet& damage);
+// The same for one layer. Whatever a lower layer may have counts as damage.
+Status SalvageLayer(const ImageFiles& images, uint64_t layer_number,
+                    const std::vector<ByteRange>& ranges, const std::filesystem::path& path,
+                    RangeSet& damage);
 
 // Returns the intact bytes of a damaged block of the replica's image.
 Task<BlockFragments> SalvageFragments(Runtime& runtime, StoredReplica& replica, uint64_t offset);

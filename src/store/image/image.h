@@ -167,6 +167,9 @@ class Image {
   // Makes both slots hold the summary with checksum `crc`, which the durable metadata names. Fails
   // with kCorruptData if neither a slot nor the memory has it, and otherwise as StoreSummary.
   Task<Status> RepairSummary(uint32_t slot_index, uint32_t crc);
+  // After LoadSummary has failed: maps each table page that is not all zeros. A lost write of the
+  // table then goes unnoticed, so the replica may only be exported.
+  Task<> RebuildSummary(uint64_t update_count);
   // The layer below has the same contents in these spans, of which `data_bytes` are allocated here.
   Task<> UnmapSpans(ByteRange range, uint64_t data_bytes);
   // Punches out both slots of blocks that no read will reach, even after a crash.

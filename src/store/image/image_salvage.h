@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/range_set.h"
 #include "store/image/block_fragments.h"
 
 namespace cleat {
@@ -25,9 +26,17 @@ class SalvageOutput {
 // Resizes `block` to kBlockBytes, and returns whether it could read that much at `file_offset`.
 using FileBlockReader = absl::FunctionRef<bool(uint64_t file_offset, std::string& block)>;
 
-// Reads an image file whose log is lost, and passes all but its holes to `output`. The lower
-// layers of the replica have been passed to it already.
-Status SalvageImageBlocks(FileBlockReader read_block, uint64_t image_id, bool has_lower_layer,
-                          const SalvageOutput& output);
+// Ranges of the chunk.
+struct SalvagedLayer {
+  RangeSet spans;      // Those of its table pages.
+  RangeSet replaced;   // The part of `spans` that it does not inherit.
+  RangeSet allocated;  // The part of `replaced` for which it holds blocks.
+  Seq highest_seq = 0;
+};
+
+// Reads an image file whose log is lost, and passes all but its holes to `output`. The lower layers
+// that have been passed to it already have `lower_spans`. Any other inherited block is damage.
+Result<SalvagedLayer> SalvageImageBlocks(FileBlockReader read_block, uint64_t image_id,
+                                         const RangeSet& lower_spans, const SalvageOutput& output);
 
 }  // namespace cleat

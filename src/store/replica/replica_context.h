@@ -17,6 +17,7 @@ struct ReplicaContext {
   TaskGroup& tasks;  // Destroyed before the rest.
   std::string file_prefix;
   bool merges_layers = true;  // See StoreOptions.
+  bool rebuilds_summaries = false;
   RecordTotals totals;
   uint64_t overflow_file_count = 0;  // Created by this process.
   uint64_t metadata_charge = 0;      // Of the last metadata entry of each replica.
