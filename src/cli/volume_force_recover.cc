@@ -81,6 +81,7 @@ Status ForceRecover(const GlobalOptions& global, const ForceRecoverOptions& opti
   }
   request.set_volume_id(plan.volume_id());
   for (const auto& chunk : plan.chunks()) request.add_chunk_indexes(chunk.index());
+  *request.mutable_accepted_snapshot_ids() = plan.lost_snapshot_ids();
   CLEAT_ASSIGN_OR_RETURN(const auto executed, session->Call(method, request, kRecoveryTimeout));
   UpdateSources(executed, plan);
   PrintPlan(global, plan, /*is_forced=*/true);

@@ -50,6 +50,9 @@ class RemoteVolume : public Volume {
   void DisableWriteCancellation() override { writer_.DisableWriteCancellation(); }
   Task<bool> IsChunkFull(uint64_t chunk_index) override { return router_.IsChunkFull(chunk_index); }
   Task<Status> CheckNotFenced(Duration timeout) override;
+  Task<Status> CheckNoForcedRecovery(Duration timeout) override {
+    return router_.CheckNoForcedRecovery(timeout);
+  }
   Task<Result<Buffer>> Read(ByteRange range, Duration timeout) override;
   Task<Result<LeadingRun>> FindLeadingRun(ByteRange range) override;
   Task<Status> PublishReaderState(std::string state) override {

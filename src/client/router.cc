@@ -33,6 +33,8 @@ Router::Router(ClusterConnections& cluster, const proto::VolumeRoutes& routes,
       snapshot_id_(routes.snapshot_id()),
       read_snapshot_id_(routes.snapshot().snapshot_id()),
       leader_writer_epoch_(routes.writer_epoch()),
+      open_epoch_(std::max(routes.writer_epoch(), routes.recovery_writer_epoch())),
+      recovery_checked_epoch_(open_epoch_),
       tick_timer_(cluster.GetClock()),
       stall_timer_(cluster.GetClock()) {
   ApplyRoutes(routes);
@@ -110,6 +112,19 @@ Task<Status> Router::RefreshSize(Duration timeout, uint64_t required_size_bytes)
 Task<Status> Router::RefreshSizeAndCheck(ByteRange range, Duration timeout) {
   CLEAT_CO_RETURN_IF_ERROR(co_await RefreshSize(timeout, range.offset + range.length));
   co_return range.FitsWithin(size_bytes_) ? Status() : MakeOutOfRangeError(range, size_bytes_);
+}
+
+Task<Status> Router::CheckNoForcedRecovery(Duration timeout) {
+  if (writer_epoch_ != 0 || read_snapshot_id_ != 0) co_return Status();
+  if (observed_writer_epoch_ > recovery_checked_epoch_) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await RefreshSize(timeout, /*required_size_bytes=*/0));
+  }
+  if (is_opened_before_recovery_) {
+    Fail({StatusCode::kFenced,
+          "a forced recovery may have undone writes that this reader has read; open the volume "
+          "again"});
+  }
+  co_return failure_;
 }
 
 Status Router::MakeTimeoutError(ByteRange range, Duration timeout) const {
@@ -248,6 +263,10 @@ Task<Status> Router::FetchRoutes(proto::GetRoutesRequest request, Duration timeo
   if (routes.ok()) {
     ApplyRoutes(*routes);
     if (needs_leader) leader_writer_epoch_ = routes->writer_epoch();
+    is_opened_before_recovery_ |= routes->recovery_writer_epoch() > open_epoch_;
+    if (needs_leader && !routes->is_recovery_epoch_unknown()) {
+      recovery_checked_epoch_ = routes->writer_epoch();
+    }
   } else if (routes.status().code() == StatusCode::kNotFound) {
     Fail(Status(StatusCode::kNotFound, "the {}volume (ID {}) was deleted",
                 read_snapshot_id_ == 0 ? "" : "snapshot of the ", volume_id_));

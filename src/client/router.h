@@ -66,6 +66,9 @@ class Router final : private PrimaryCaller::Listener {
   // Fails with kOutOfRange if `range` exceeds the size that the controller reports.
   Task<Status> RefreshSizeAndCheck(ByteRange range, Duration timeout);
 
+  // See Volume::CheckNoForcedRecovery.
+  Task<Status> CheckNoForcedRecovery(Duration timeout);
+
   // kFenced or kNotFound, once the volume is permanently unusable.
   const Status& GetFailure() const { return failure_; }
   // Completes when GetFailure becomes an error. Call once.
@@ -98,6 +101,9 @@ class Router final : private PrimaryCaller::Listener {
   SnapshotId snapshot_id_;
   SnapshotId read_snapshot_id_;
   WriterEpoch leader_writer_epoch_;
+  WriterEpoch open_epoch_;              // Any forced recovery after the open takes a higher one.
+  WriterEpoch recovery_checked_epoch_;  // A leader has reported those through this epoch.
+  bool is_opened_before_recovery_ = false;
   WriterEpoch observed_writer_epoch_ = 0;
   uint64_t size_bytes_ = 0;
   // The lowest reported value: a new leader has not heard from every node yet.

@@ -110,6 +110,11 @@ class Volume {
   // does not answer within `timeout`.
   virtual Task<Status> CheckNotFenced(Duration /*timeout*/) { co_return Status(); }
 
+  // For a reader that keeps state between its reads. Fails with kFenced, as do all later requests,
+  // if a completed read may have followed a forced recovery that was after the open. Asks the
+  // controller once for each writer epoch.
+  virtual Task<Status> CheckNoForcedRecovery(Duration /*timeout*/) { co_return Status(); }
+
   // Is not ordered with incomplete writes. Destroying the Task cancels the read. A writer gets
   // kFenced, never a later writer's data.
   virtual Task<Result<Buffer>> Read(ByteRange range, Duration timeout = kDefaultRequestTimeout) = 0;

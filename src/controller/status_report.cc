@@ -131,6 +131,29 @@ void AddMissedMembers(ClusterState& state, const NodeState& node, proto::Cluster
   }
 }
 
+// Whether the node has a replica that must not be replaced, as the others are damaged.
+bool MayHaveLastGoodCopy(const NodeState& node) {
+  return std::ranges::any_of(node.chunks, [&](const auto& entry) {
+    const ChunkState& chunk = *entry.second;
+    const auto index = std::ranges::find(chunk.nodes, &node) - chunk.nodes.begin();
+    return std::cmp_less(index, kReplicaCount) && chunk.health == ChunkHealth::kDamaged &&
+           MustKeepMember(chunk, static_cast<uint8_t>(index));
+  });
+}
+
+void AddKeptMembers(const ClusterState& state, proto::ClusterStatus& status) {
+  for (const NodeState* node : state.GetNodes()) {
+    if (!MayHaveLastGoodCopy(*node)) continue;
+    AddMessage(
+        *status.mutable_reasons(),
+        fmt::format("node {0} may have the last good copy of damaged bytes, so its replicas "
+                    "of those chunks are not replaced; before overwriting anything, start it "
+                    "on its disk and with free space, or run `cleat node remove {0} "
+                    "--no-wait` if it is lost",
+                    node->record.name()));
+  }
+}
+
 void AddChunkHealth(ClusterState& state, const RestoreVerifier& verifier,
                     proto::ClusterStatus& status) {
   const auto report = [&](ChunkHealth health, std::string_view description) {
@@ -174,8 +197,9 @@ void AddChunkHealth(ClusterState& state, const RestoreVerifier& verifier,
   status.set_unavailable_chunk_count(unavailable_count);
   status.set_damaged_chunk_count(
       report(ChunkHealth::kDamaged,
-             "have bytes with no good copy; `cleat volume verify` finds them, and overwriting "
-             "them repairs them"));
+             "have bytes with no good copy in sync; `cleat volume verify` lists them; overwrite "
+             "them, or delete the snapshots that it names"));
+  if (status.damaged_chunk_count() > 0) AddKeptMembers(state, status);
   status.set_degraded_chunk_count(
       report(ChunkHealth::kDegraded,
              "have fewer than three replicas in sync; they catch up once their nodes are "

@@ -98,6 +98,8 @@ Task<Result<std::string>> JournalReader::ReadBytes(ByteRange range, Duration tim
     CLEAT_CO_ASSIGN_OR_RETURN(const Buffer data, co_await volume_.Read(part, timeout));
     bytes += data.view();
   }
+  // The new history reuses the sequence numbers, inodes and blocks of the entries that it has lost.
+  CLEAT_CO_RETURN_IF_ERROR(co_await volume_.CheckNoForcedRecovery(timeout));
   co_return bytes;
 }
 

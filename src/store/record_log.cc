@@ -166,12 +166,12 @@ RequestTable RecordLog::BuildRequestTable() const {
   return table;
 }
 
-SnapshotId RecordLog::GetSnapshotIdAt(Seq seq) const {
-  SnapshotId id = metadata_.GetDurable().checkpoint.request_table.GetSnapshotId();
+SnapshotTable RecordLog::BuildSnapshotTable(Seq seq) const {
+  SnapshotTable table = metadata_.GetDurable().checkpoint.request_table.GetSnapshots();
   records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
-    if (record->header.seq <= seq) id = std::max(id, record->header.snapshot_id);
+    if (record->header.seq <= seq) table.Apply(record->header);
   });
-  return id;
+  return table;
 }
 
 Task<Result<Record>> RecordLog::ReadRecord(Epoch epoch, Seq seq) {

@@ -69,8 +69,8 @@ class RecordLog {
   Task<Result<Record>> ReadRecord(Epoch epoch, Seq seq);
   // The checkpoint's request table with every live, durable record applied.
   RequestTable BuildRequestTable() const;
-  // The highest snapshot ID of the checkpoint and the live records through `seq`.
-  SnapshotId GetSnapshotIdAt(Seq seq) const;
+  // The snapshots of the checkpoint and the live records through `seq`.
+  SnapshotTable BuildSnapshotTable(Seq seq) const;
 
   // ---- Only for the store
 

@@ -102,6 +102,7 @@ struct ShardHost::Remote {
   Result<proto::ReplicaLogs> ListReplicaLogs(const proto::ReplicaLogsRequest& request) const {
     if (!store) return Status(StatusCode::kUnavailable, "the store is not open");
     proto::ReplicaLogs logs;
+    SnapshotTable snapshots;
     for (const uint64_t index : request.chunk_indexes()) {
       const auto replica = store->FindReplica({{request.volume_id()}, index});
       if (!replica) continue;
@@ -116,14 +117,20 @@ struct ShardHost::Remote {
       for (const LogRun& run : runs) log.mutable_runs()->append(ViewBytes(run));
       log.set_floor_seq(state.floor.seq);
       log.set_is_damaged(state.is_damaged);
-      log.set_checkpoint_snapshot_id(replica->GetRecordLog().GetSnapshotIdAt(state.checkpoint_seq));
-      log.set_prefix_snapshot_id(replica->GetRecordLog().GetSnapshotIdAt(
-          state.IsPartial() || state.image_valid_at > state.contiguous_seq ? state.checkpoint_seq
-                                                                           : state.contiguous_seq));
+      const RecordLog& records = replica->GetRecordLog();
+      const SnapshotTable checkpoint = records.BuildSnapshotTable(state.checkpoint_seq);
+      const SnapshotTable prefix = records.BuildSnapshotTable(state.contiguous_seq);
+      const bool is_copying = state.IsPartial() || state.image_valid_at > state.contiguous_seq;
+      log.set_checkpoint_snapshot_id(checkpoint.GetLatestId());
+      log.set_prefix_snapshot_id((is_copying ? checkpoint : prefix).GetLatestId());
+      const auto& descriptions = prefix.GetDescriptions();
+      log.set_described_snapshot_id(descriptions.empty() ? 0 : descriptions.rbegin()->first);
+      snapshots.Merge(prefix);
       if (request.needs_writer_epoch() && !state.is_damaged) {
         log.set_writer_epoch(replica->GetRecordLog().BuildRequestTable().GetWriterEpoch());
       }
     }
+    logs.set_snapshot_table(snapshots.Encode());
     return logs;
   }
 

@@ -40,6 +40,9 @@ class MeasuredVolume final : public Volume {
   Task<Result<LeadingRun>> FindLeadingRun(ByteRange range) override {
     return volume_->FindLeadingRun(range);
   }
+  Task<Status> CheckNoForcedRecovery(Duration timeout) override {
+    return volume_->CheckNoForcedRecovery(timeout);
+  }
   Task<Status> PublishReaderState(std::string state) override {
     return volume_->PublishReaderState(std::move(state));
   }

@@ -342,7 +342,7 @@ bool MustKeepMember(const ChunkState& chunk, uint8_t index) {
   const NodeState& node = *chunk.nodes[index];
   // Only a member that is in sync is asked for its copy (V1).
   return MayMemberReturn(chunk, index) ||
-         (node.IsActive() && !node.HasFailedDisk() && IsReplicaOnline(chunk, index) &&
+         (node.IsActive() && !node.HasFailedDisk() && !IsMemberLost(chunk, index) &&
           !IsReplicaInSync(chunk, index));
 }
 

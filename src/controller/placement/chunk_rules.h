@@ -74,8 +74,8 @@ std::optional<RepairUrgency> GetRepairUrgency(const ChunkState& chunk, uint8_t i
 // Whether the member's node runs on another disk, as it does before its own is mounted, and no
 // operator has drained or removed the node.
 bool MayMemberReturn(const ChunkState& chunk, uint8_t index);
-// Whether such a member, or a running one that lags, may hold the only good copy of a block, and so
-// must not be replaced (V3).
+// Whether such a member, or one that is down or lags, may hold the only good copy of a block, and
+// so must not be replaced (V3).
 bool MustKeepMember(const ChunkState& chunk, uint8_t index);
 // Whether the other members allow a learner to replace this one.
 bool AreOtherMembersReady(const ChunkState& chunk, uint8_t replaced_index);

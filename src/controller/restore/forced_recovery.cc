@@ -197,25 +197,58 @@ SnapshotId FindLastSnapshotWithoutChunk(const proto::VolumeRecord& volume,
   return id;
 }
 
+bool IsRestored(const ClusterState& state, const VolumeState& volume) {
+  return volume.GetId().value < state.cluster.record.restore_version();
+}
+
+// Restored metadata may lack snapshots.
+bool MayHaveSnapshots(const ClusterState& state, const VolumeState& volume) {
+  return volume.record.snapshot_id() != 0 || IsRestored(state, volume);
+}
+
 // X9. Lists the snapshots after `intact_id` in `plan`. Returns the volume's record without them, if
-// that differs. Restored metadata may lack snapshots.
+// that differs. `reported` has the snapshots that restored metadata lacks.
 std::optional<proto::VolumeRecord> PlanSnapshotLoss(const ClusterState& state,
                                                     const VolumeState& volume, SnapshotId intact_id,
+                                                    const SnapshotTable& reported,
                                                     proto::ForcedRecoveryPlan& plan) {
+  if (!MayHaveSnapshots(state, volume)) return std::nullopt;
   proto::VolumeRecord record = volume.record;
-  const uint64_t restore_version = state.cluster.record.restore_version();
-  const bool is_restored = record.volume_id() < restore_version;
-  if (record.snapshot_id() == 0 && !is_restored) return std::nullopt;
   // The IDs that restored metadata lacks are below its restore version, and later ones are not.
   IdSet lost_ids;
-  lost_ids.AddRange(intact_id + 1,
-                    std::max(record.snapshot_id() + 1, is_restored ? restore_version : 0));
+  lost_ids.AddRange(
+      intact_id + 1,
+      std::max(record.snapshot_id() + 1,
+               IsRestored(state, volume) ? state.cluster.record.restore_version() : 0));
   const bool has_new_lost_ids = AddLostSnapshots(record, lost_ids);
   if (!RemoveSnapshotsAfter(record, intact_id) && !has_new_lost_ids) return std::nullopt;
   for (const proto::Snapshot& snapshot : volume.record.snapshots()) {
-    if (FindSnapshot(record, snapshot.name()) == nullptr) plan.add_lost_snapshots(snapshot.name());
+    if (FindSnapshot(record, snapshot.name()) != nullptr) continue;
+    plan.add_lost_snapshots(snapshot.name());
+    plan.add_lost_snapshot_ids(snapshot.snapshot_id());
+  }
+  for (const auto& [id, description] : reported.GetDescriptions()) {
+    if (!lost_ids.Contains(id) || id <= record.snapshot_id() || description.is_import_guard != 0 ||
+        IsSnapshotDeleted(volume.record, id)) {
+      continue;
+    }
+    plan.add_lost_snapshots(MakeRecoveredSnapshotName(id));
+    plan.add_lost_snapshot_ids(id);
   }
   return record;
+}
+
+Status CheckSnapshotLossIsAccepted(const proto::ForceRecoveryRequest& request,
+                                   const proto::ForcedRecoveryPlan& plan) {
+  for (int index = 0; index < plan.lost_snapshot_ids_size(); ++index) {
+    if (std::ranges::count(request.accepted_snapshot_ids(), plan.lost_snapshot_ids(index)) > 0)
+      continue;
+    return {StatusCode::kConflict,
+            "the recovery would delete snapshot {}@{}, whose loss the request does not accept; "
+            "list the recovery again, with the command of the controller's release",
+            request.name(), plan.lost_snapshots(index)};
+  }
+  return {};
 }
 
 // What must be durable before the chunks are changed.
@@ -279,19 +312,25 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
   plan.set_volume_id(volume.record.volume_id());
   absl::btree_map<uint64_t, Recovery> recoveries;
   SnapshotId intact_snapshot_id = kMaxSnapshotId;
-  const auto limit_snapshots = [&](const ChunkState& chunk, std::span<const ReplicaId> sources) {
-    if (!accepted.empty() && !accepted.contains(chunk.record.chunk.index)) return;
-    if (CLEAT_MUTATION("forced_recovery_keeps_snapshots")) return;
-    const SnapshotId id = std::max(survey.FindIntactSnapshotId(chunk, sources),
-                                   FindLastSnapshotWithoutChunk(volume.record, chunk));
-    intact_snapshot_id = std::min(intact_snapshot_id, id);
+  const auto limit_snapshots = [&](const ChunkState& chunk,
+                                   std::span<const ReplicaId> sources) -> Status {
+    if ((!accepted.empty() && !accepted.contains(chunk.record.chunk.index)) ||
+        !MayHaveSnapshots(context.state, volume) ||
+        CLEAT_MUTATION("forced_recovery_keeps_snapshots")) {
+      return {};
+    }
+    CLEAT_ASSIGN_OR_RETURN(const SnapshotId id, survey.FindIntactSnapshotId(chunk, sources));
+    intact_snapshot_id = std::min(intact_snapshot_id,
+                                  std::max(id, FindLastSnapshotWithoutChunk(volume.record, chunk)));
+    return {};
   };
   for (ChunkState& chunk : volume.chunks) {
     if (!IsRecoverable(verifier, chunk)) continue;
     if (const auto lost = FindMemberToAbandon(chunk); lost && !FindSoleSurvivor(chunk)) {
       const auto& entry = *plan.add_chunks() = PlanMergeWithout(chunk, *lost, retaining_nodes);
-      limit_snapshots(chunk, std::array{chunk.record.replicas[(*lost + 1) % kReplicaCount].id,
-                                        chunk.record.replicas[(*lost + 2) % kReplicaCount].id});
+      CLEAT_RETURN_IF_ERROR(limit_snapshots(
+          chunk, std::array{chunk.record.replicas[(*lost + 1) % kReplicaCount].id,
+                            chunk.record.replicas[(*lost + 2) % kReplicaCount].id}));
       if (!accepted.contains(entry.index())) continue;
       if (!entry.refusal().empty()) return Status(StatusCode::kConflict, "{}", entry.refusal());
       recoveries[entry.index()] = {.chunk = &chunk, .abandoned_index = lost};
@@ -313,15 +352,21 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
       if (accepted.contains(entry.index())) recoveries[entry.index()] = {.chunk = &chunk};
       continue;
     }
-    limit_snapshots(chunk, std::array{source.replica_id});
+    // CheckRecovery refuses a source that is not running.
+    if (source.node == nullptr || source.node->HasRunningShards()) {
+      CLEAT_RETURN_IF_ERROR(
+          limit_snapshots(chunk, {&source.replica_id, source.node == nullptr ? 0U : 1U}));
+    }
     if (source.blocking_node != nullptr) SetRefusal(*source.blocking_node, source.obstacle, entry);
     if (!accepted.contains(entry.index())) continue;
     if (!entry.refusal().empty()) return Status(StatusCode::kConflict, "{}", entry.refusal());
     CLEAT_ASSIGN_OR_RETURN(const Copyset copyset, CheckRecovery(context, chunk, source));
     recoveries.emplace(entry.index(), Recovery{&chunk, source, copyset});
   }
-  auto record = PlanSnapshotLoss(context.state, volume, intact_snapshot_id, plan);
+  auto record =
+      PlanSnapshotLoss(context.state, volume, intact_snapshot_id, survey.GetSnapshots(), plan);
   if (recoveries.empty()) return plan;
+  CLEAT_RETURN_IF_ERROR(CheckSnapshotLossIsAccepted(request, plan));
   if (volume.pending_chunk_write_count > 0) {
     return Status(StatusCode::kUnavailable, "a chunk of volume {} is being changed",
                   request.name());
@@ -353,6 +398,11 @@ Task<Result<proto::ForcedRecoveryPlan>> ForceRecovery(LeaderContext& context,
   std::vector<const ChunkState*> chunks;
   for (const ChunkState& chunk : volume->chunks) {
     if (IsRecoverable(verifier, chunk)) chunks.push_back(&chunk);
+  }
+  // Every snapshot includes the first chunk, which reports those that restored metadata lacks.
+  if (!chunks.empty() && chunks.front() != &volume->chunks.front() &&
+      IsRestored(context.state, *volume)) {
+    chunks.push_back(&volume->chunks.front());
   }
   ReplicaSurvey survey(context);
   co_await survey.QueryNodes(std::move(chunks));

@@ -77,8 +77,12 @@ Task<> ReplicaSurvey::QueryNode(NodeState& node, proto::ReplicaLogsRequest reque
            replica.is_damaged(),
            replica.floor_seq(),
            replica.checkpoint_snapshot_id(),
-           replica.prefix_snapshot_id()});
+           replica.prefix_snapshot_id(),
+           replica.has_described_snapshot_id() ? std::optional(replica.described_snapshot_id())
+                                               : std::nullopt});
     }
+    snapshots_.Merge(
+        SnapshotTable::Decode(response->body.snapshot_table()).value_or(SnapshotTable()));
   }
   answers_[node.id] = std::move(answer);
 }
@@ -104,23 +108,40 @@ std::optional<Epoch> ReplicaSurvey::FindStartedEpoch(const ChunkState& chunk, ui
   return replica->log.started_epoch;
 }
 
-SnapshotId ReplicaSurvey::FindIntactSnapshotId(const ChunkState& chunk,
-                                               std::span<const ReplicaId> sources) const {
+Result<SnapshotId> ReplicaSurvey::FindIntactSnapshotId(const ChunkState& chunk,
+                                                       std::span<const ReplicaId> sources) const {
   const auto surveyed = chunks_.find(chunk.record.chunk);
-  if (surveyed == chunks_.end()) return 0;
   SnapshotId id = 0;
-  const AttachedReplica* other = nullptr;
-  for (const AttachedReplica& replica : surveyed->second.replicas) {
-    if (std::ranges::count(sources, replica.id) == 0) continue;
+  std::vector<const AttachedReplica*> replicas;
+  for (const ReplicaId source : sources) {
+    if (surveyed == chunks_.end() ||
+        std::ranges::count(surveyed->second.replicas, source, &AttachedReplica::id) == 0) {
+      return Status(StatusCode::kUnavailable,
+                    "a source of chunk {} has not listed its replica, so its snapshots are unknown",
+                    chunk.record.chunk.index);
+    }
+    const AttachedReplica& replica = *replicas.emplace_back(
+        &*std::ranges::find(surveyed->second.replicas, source, &AttachedReplica::id));
     // A later epoch may have replaced records that were not stable, and made the cut at another
-    // seq.
+    // seq. But a description is logged only once the cut is stable (X11).
     const bool is_current =
         !chunk.record.is_unverified && replica.log.started_epoch == chunk.record.epoch;
-    id = std::max(id, is_current ? replica.prefix_snapshot_id : replica.checkpoint_snapshot_id);
-    if (other != nullptr && other->log.started_epoch == replica.log.started_epoch) {
-      id = std::max(id, std::min(other->prefix_snapshot_id, replica.prefix_snapshot_id));
-    }
-    other = &replica;
+    const SnapshotId described_id = replica.described_snapshot_id.value_or(0);
+    // In a merge, a source that is copying blocks gets them from the other one.
+    const SnapshotId stable_id =
+        sources.size() > 1 ? described_id : std::min(described_id, replica.prefix_snapshot_id);
+    id = std::max(
+        {id, stable_id, is_current ? replica.prefix_snapshot_id : replica.checkpoint_snapshot_id});
+  }
+  if (replicas.size() > 1 && replicas[0]->log.started_epoch == replicas[1]->log.started_epoch) {
+    id = std::max(id, std::min(replicas[0]->prefix_snapshot_id, replicas[1]->prefix_snapshot_id));
+  }
+  for (const AttachedReplica* replica : replicas) {
+    if (replica->described_snapshot_id || replica->prefix_snapshot_id <= id) continue;
+    return Status(StatusCode::kUnsupportedVersion,
+                  "node {} cannot report whether its snapshot {} of chunk {} is intact; upgrade it",
+                  replica->node->record.name(), replica->prefix_snapshot_id,
+                  chunk.record.chunk.index);
   }
   return id;
 }

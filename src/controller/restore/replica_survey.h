@@ -5,6 +5,7 @@
 
 #include "controller/leader_context.h"
 #include "replication/log_merge.h"
+#include "replication/snapshot_table.h"
 
 namespace cleat {
 
@@ -36,9 +37,12 @@ class ReplicaSurvey {
                                       const absl::btree_set<std::string>& discarded_nodes) const;
   // Returns nothing unless the member's node has listed its replica as intact.
   std::optional<Epoch> FindStartedEpoch(const ChunkState& chunk, uint8_t index) const;
-  // X9. Returns the last snapshot that `sources` are known to hold as it was completed.
-  SnapshotId FindIntactSnapshotId(const ChunkState& chunk,
-                                  std::span<const ReplicaId> sources) const;
+  // X9. Returns the last snapshot that `sources` are known to hold as it was completed. Fails
+  // unless each has answered.
+  Result<SnapshotId> FindIntactSnapshotId(const ChunkState& chunk,
+                                          std::span<const ReplicaId> sources) const;
+  // The union of the tables of all replicas.
+  const SnapshotTable& GetSnapshots() const { return snapshots_; }
 
  private:
   struct AttachedReplica {
@@ -49,6 +53,7 @@ class ReplicaSurvey {
     Seq floor_seq = 0;
     SnapshotId checkpoint_snapshot_id = 0;
     SnapshotId prefix_snapshot_id = 0;
+    std::optional<SnapshotId> described_snapshot_id;
   };
 
   struct SurveyedChunk {
@@ -68,6 +73,7 @@ class ReplicaSurvey {
   LeaderContext& context_;
   absl::btree_map<ChunkId, SurveyedChunk> chunks_;
   absl::btree_map<NodeId, NodeAnswer> answers_;
+  SnapshotTable snapshots_;
 };
 
 }  // namespace cleat

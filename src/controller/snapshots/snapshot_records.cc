@@ -13,8 +13,7 @@ namespace {
 
 // For an ID that the record does not list.
 bool IsLost(const proto::VolumeRecord& volume, SnapshotId id) {
-  return (volume.has_max_intact_snapshot_id() && id > volume.max_intact_snapshot_id()) ||
-         IdSet(volume.lost_snapshot_ids()).Contains(id);
+  return IdSet(volume.lost_snapshot_ids()).Contains(id);
 }
 
 bool IsImportGuard(const proto::Snapshot& snapshot) {
@@ -31,7 +30,7 @@ SnapshotDescription FindDescription(const proto::VolumeRecord& volume,
 
 void AddRecoveredSnapshot(proto::VolumeRecord& volume, SnapshotId id,
                           SnapshotDescription description, uint64_t identity) {
-  std::string name = fmt::format("recovered-{}", id);
+  std::string name = MakeRecoveredSnapshotName(id);
   if (description.is_import_guard != 0) {
     name = FindSnapshot(volume, kImportSnapshotName) == nullptr ? kImportSnapshotName
                                                                 : kRevertedSnapshotName;
@@ -47,6 +46,8 @@ void AddRecoveredSnapshot(proto::VolumeRecord& volume, SnapshotId id,
 }
 
 }  // namespace
+
+std::string MakeRecoveredSnapshotName(SnapshotId id) { return fmt::format("recovered-{}", id); }
 
 SnapshotId GetPendingSnapshotId(const proto::VolumeRecord& volume) {
   const auto last = volume.snapshots().rbegin();
@@ -150,8 +151,7 @@ void ApplyReportedSnapshots(proto::VolumeRecord& volume, const SnapshotTable& re
   intact_ids.RemoveSet(IdSet(volume.lost_snapshot_ids()));
   for (const proto::IdRange& ids : intact_ids.Encode()) {
     for (SnapshotId id = ids.begin();
-         id < ids.end() && !IsLost(volume, id) && volume.snapshots_size() < kMaxSnapshotsPerVolume;
-         ++id) {
+         id < ids.end() && volume.snapshots_size() < kMaxSnapshotsPerVolume; ++id) {
       AddRecoveredSnapshot(volume, id, FindDescription(volume, reported, id), first_identity++);
     }
   }

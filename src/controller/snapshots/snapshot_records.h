@@ -11,6 +11,8 @@ namespace cleat {
 inline constexpr SnapshotId kMinSnapshotId = 2;
 
 inline bool IsPending(const proto::Snapshot& snapshot) { return snapshot.size_bytes() == 0; }
+// The name of a snapshot that restored metadata lacks.
+std::string MakeRecoveredSnapshotName(SnapshotId id);
 // Returns zero if no snapshot is pending.
 SnapshotId GetPendingSnapshotId(const proto::VolumeRecord& volume);
 // Returns null if there is none. The result may be pending.

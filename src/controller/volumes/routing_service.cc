@@ -33,6 +33,10 @@ proto::VolumeRoutes BuildRoutes(const VolumeState& volume, std::span<const uint6
   routes.set_volume_id(volume.record.volume_id());
   routes.set_size_bytes(volume.record.size_bytes());
   routes.set_writer_epoch(volume.record.writer_epoch());
+  const ChunkState& first_chunk = volume.chunks.front();
+  routes.set_recovery_writer_epoch(first_chunk.record.initial_writer_epoch);
+  routes.set_is_recovery_epoch_unknown(first_chunk.has_pending_write ||
+                                       first_chunk.record.is_unverified);
   EncodeLimits(DecodeLimits(volume.record), routes);
   absl::flat_hash_map<NodeId, int> server_indexes;
   const auto add_server = [&](const NodeState& node) {

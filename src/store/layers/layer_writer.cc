@@ -27,7 +27,7 @@ Task<Status> LayerWriter::RecoverLayers() {
     Image& image = image_.GetStack().GetImage(layer.number);
     const Result<bool> is_intact =
         co_await image.LoadSummary(layer.summary_slot_index, layer.summary_crc, layer.update_count);
-    if (!status.ok() && context_.rebuilds_summaries)
+    if (!is_intact.ok() && context_.rebuilds_summaries)
       co_await image.RebuildSummary(layer.update_count);
     image_.GetStack().AddFrozenPages(image);
     if (failure.ok()) failure = is_intact.status();

@@ -168,9 +168,7 @@ void AuditForcedRecoveries(Cluster& cluster, CheckedVolume& volume) {
     if (record.chunk.volume == volume.id) AuditSurvivor(cluster, volume, record, survivor);
   });
   cluster.SetRecreationObserver([&cluster, &volume](const ChunkRecord& record) {
-    if (record.chunk.volume != volume.id) return;
-    volume.may_lose_snapshots = true;
-    AuditRecreation(cluster, volume, record);
+    if (record.chunk.volume == volume.id) AuditRecreation(cluster, volume, record);
   });
 }
 

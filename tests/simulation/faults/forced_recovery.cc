@@ -202,6 +202,14 @@ Task<> HideForcedRecovery(FaultContext& context, proto::BackupPage backup) {
       RollBackSurvivorAndRestore(context, std::move(backup), nodes, std::move(survivor)));
 }
 
+void AcceptSnapshotLoss(FaultContext& context, const proto::ForcedRecoveryPlan& plan,
+                        proto::ForceRecoveryRequest& request) {
+  const auto& ids = *request.mutable_accepted_snapshot_ids() = plan.lost_snapshot_ids();
+  if (request.name() == context.volume.name) {
+    context.volume.accepted_snapshot_losses.insert(ids.begin(), ids.end());
+  }
+}
+
 }  // namespace
 
 Task<> LoseTwoNodes(FaultContext& context) {
@@ -221,17 +229,16 @@ Task<Status> AbandonLostMembers(FaultContext& context, std::string volume_name) 
   request.set_name(volume_name);
   // A damaged drive may have lost the records that would explain its replicas after a restore.
   if (context.damaged_node != nullptr) request.add_discarded_nodes(context.damaged_node->GetName());
-  CLEAT_CO_ASSIGN_OR_RETURN(const auto plan, co_await administrator.Call(kForceRecovery, request));
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto plan, co_await administrator.Call(kForceMerge, request));
   request.set_volume_id(plan.volume_id());
+  AcceptSnapshotLoss(context, plan, request);
   for (const auto& chunk : plan.chunks()) {
-    if (chunk.second_source().empty()) continue;
     request.add_chunk_indexes(chunk.index());
     // The checks accept no loss for this.
     if (!chunk.blocking_node().empty()) request.add_discarded_nodes(chunk.blocking_node());
   }
   if (volume_name == context.volume.name) ++context.volume.writer_count;  // It fences like one.
-  context.volume.may_lose_snapshots |= volume_name == context.volume.name;
-  co_return (co_await administrator.Call(kForceRecovery, request)).status();
+  co_return (co_await administrator.Call(kForceMerge, request)).status();
 }
 
 Task<> AbandonLostWitnesses(FaultContext& context) {
@@ -266,6 +273,7 @@ Task<> ForceRecoveries(FaultContext& context) {
       if (!chunk.blocking_node().empty()) discarded_nodes.insert(chunk.blocking_node());
     }
     if (request.chunk_indexes().empty()) continue;
+    AcceptSnapshotLoss(context, *plan, request);
     const Status status = (co_await administrator.Call(kForceRecovery, request)).status();
     spdlog::info("forcing the recovery of {} chunks: {}", plan->chunks_size(), status);
     if (!status.ok()) continue;

@@ -25,10 +25,11 @@ struct CheckedVolume {
   VolumeId id;
   CellLayout layout;
   HistoryChecker history;
-  size_t writer_count = 0;          // Clients that have tried to open it for writing.
-  bool may_have_bit_rot = false;    // A read may then find no good copy within reach.
-  bool may_lose_writes = false;     // The survivor of a forced recovery may lag.
-  bool may_lose_snapshots = false;  // To a forced merge, or to a chunk that is created again.
+  size_t writer_count = 0;        // Clients that have tried to open it for writing.
+  bool may_have_bit_rot = false;  // A read may then find no good copy within reach.
+  bool may_lose_writes = false;   // The survivor of a forced recovery may lag.
+  std::set<SnapshotId>
+      accepted_snapshot_losses;  // The plans of forced recoveries have listed them.
   bool may_run_out_of_space = false;
   // Only a request that is issued beyond this size may fail with kOutOfRange.
   uint64_t acknowledged_size_bytes = UINT64_MAX;

@@ -76,8 +76,7 @@ Task<Status> SnapshotWorkload::CheckSnapshot(SnapshotId id, Duration timeout) {
 Task<Status> SnapshotWorkload::CheckAllSnapshots(Duration timeout) {
   for (const auto& [id, snapshot] : snapshots_) {
     const Status status = co_await CheckSnapshot(id, timeout);
-    const bool may_be_lost =
-        volume_.may_lose_snapshots || cluster_.CountForcedRecoveries(volume_.id) > 0;
+    const bool may_be_lost = volume_.accepted_snapshot_losses.contains(id);
     if (status.code() != StatusCode::kNotFound || !may_be_lost) CLEAT_CO_RETURN_IF_ERROR(status);
   }
   co_return Status();

@@ -45,6 +45,11 @@ class SnapshotTest : public ScenarioTest {
     return ids;
   }
 
+  void AcceptSnapshotLoss(SnapshotId id, proto::ForceRecoveryRequest& request) {
+    request.add_accepted_snapshot_ids(id);
+    volume->accepted_snapshot_losses.insert(id);
+  }
+
   void DropMarkers() {
     cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& message) {
       return MatchMessage(message, kMarkSnapshots) ? FilterAction::kDrop : FilterAction::kDeliver;
@@ -210,8 +215,9 @@ TEST_F(SnapshotTest, ForcedRecoveryDeletesTheSnapshotsThatTheSurvivorLacks) {
   simulation.RunFor(12s);
   proto::ForceRecoveryRequest request;
   request.set_name(volume->name);
-  EXPECT_EQ(
-      cluster->RunTask(GetAdministrator().Call(kForceRecovery, request))->lost_snapshots_size(), 1);
+  const auto plan = cluster->RunTask(GetAdministrator().Call(kForceRecovery, request));
+  ASSERT_EQ(plan->lost_snapshots_size(), 1);
+  AcceptSnapshotLoss(plan->lost_snapshot_ids(0), request);
   DropMarkers();
   request.set_volume_id(volume->id.value);
   for (const uint64_t index : {0, 1}) request.add_chunk_indexes(index);
@@ -238,7 +244,8 @@ TEST_P(LostSnapshotTest, RestoreRevivesNoSnapshotThatAForcedRecoveryHasLost) {
   auto backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
   const std::vector<Node*> lost_nodes = {&FindPrimary(), FindBackups()[0]};
   FindBackups()[1]->machine.CrashProcesses();
-  ASSERT_TRUE(IsOk(cluster->RunTask(snapshots_->CheckSnapshot(WriteAndCreateSnapshot()))));
+  const SnapshotId lost_id = WriteAndCreateSnapshot();
+  ASSERT_TRUE(IsOk(cluster->RunTask(snapshots_->CheckSnapshot(lost_id))));
   if (GetParam()) backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
   for (Node* node : lost_nodes) {
     node->machine.LosePower();
@@ -248,6 +255,7 @@ TEST_P(LostSnapshotTest, RestoreRevivesNoSnapshotThatAForcedRecoveryHasLost) {
   simulation.RunFor(12s);
   DropMarkers();
   proto::ForceRecoveryRequest request;
+  AcceptSnapshotLoss(lost_id, request);
   request.set_name(volume->name);
   request.set_volume_id(volume->id.value);
   for (const uint64_t index : {0, 1}) request.add_chunk_indexes(index);

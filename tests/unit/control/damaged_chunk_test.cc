@@ -92,5 +92,27 @@ TEST_F(DamagedChunkTest, FullMemberWithTheLastGoodCopyIsNotReplaced) {
   EXPECT_TRUE(WaitUntilHealthy());
 }
 
+// K684. The parameter is whether a read finds the damage before the rebuild does.
+class AbsentGoodCopyTest : public DamagedChunkTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(, AbsentGoodCopyTest, testing::Bool());
+
+TEST_P(AbsentGoodCopyTest, AbsentMemberIsNotReplaced) {
+  options_.rebuild_delay = options_.rack_rebuild_delay = 40s;
+  StartWithVolume(3, 3);
+  WriteAndCheckpointBlock();
+  nodes_[2].machine->LosePower();
+  for (const size_t index : {0, 1}) RestartWithDamagedBlock(nodes_[index]);
+  if (GetParam()) {
+    ASSERT_EQ(ReadByte(0), StatusCode::kTimeout);
+  }
+  StartNode(AddNode("spare", nodes_[2].rack));
+  simulation_.RunFor(90s);
+  EXPECT_THAT(GetStatusText(), testing::HasSubstr("node node2 may have the last good copy"));
+  StartNode(nodes_[2]);
+  EXPECT_EQ(ReadByte(0), StatusCode::kOk);
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
 }  // namespace
 }  // namespace cleat

@@ -42,6 +42,7 @@ class RestoreTest : public ClusterTest {
     proto::ForcedRecoveryPlan plan = *Call(kForceRecovery, request);
     request.set_volume_id(plan.volume_id());
     for (const auto& chunk : plan.chunks()) request.add_chunk_indexes(chunk.index());
+    *request.mutable_accepted_snapshot_ids() = plan.lost_snapshot_ids();
     EXPECT_TRUE(Call(kForceRecovery, request).ok());
     return plan;
   }

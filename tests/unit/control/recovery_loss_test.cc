@@ -1,0 +1,215 @@
+// What a forced recovery deletes and ends: snapshots (X9) and readers (F4).
+
+#include <gmock/gmock.h>
+
+#include "client/snapshot_requests.h"
+#include "rpc/heartbeat_methods.h"
+#include "rpc/snapshot_methods.h"
+#include "simulation/harness/message_decoding.h"
+#include "unit/control/restore_fixture.h"
+
+namespace cleat {
+namespace {
+
+using testing::AnyOfArray;
+using testing::Each;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Not;
+
+class RecoveryLossTest : public RestoreTest {
+ protected:
+  SnapshotId WriteAndCreateSnapshot(const std::string& text) {
+    EXPECT_TRUE(WriteToEachChunk(text).ok());
+    const auto snapshot = simulation_.RunUntilDone(CreateSnapshot(
+        client_->GetControllers(), "v", text, simulation_.GetEventCount(), 0, /*timeout=*/30s));
+    EXPECT_TRUE(snapshot.ok()) << snapshot.status().message();
+    return snapshot.ok() ? snapshot->snapshot_id() : 0;
+  }
+
+  // Returns the first three bytes of each snapshot, once every chunk has reported its snapshots.
+  std::vector<std::string> ReadSnapshots() {
+    OpenWriter();
+    const SnapshotId last_id = WriteAndCreateSnapshot("end");
+    const auto list = simulation_.RunUntilDone(ListSnapshots(client_->GetControllers(), "v", 30s));
+    std::vector<std::string> texts;
+    for (const proto::Snapshot& snapshot : list->snapshots()) {
+      if (snapshot.snapshot_id() == last_id) continue;
+      const auto reader = OpenReader("v@" + snapshot.name());
+      texts.emplace_back(simulation_.RunUntilDone(reader->Read({0, 3}))->view());
+    }
+    return texts;
+  }
+
+  std::unique_ptr<Volume> OpenReader(const std::string& name = "v") {
+    return *simulation_.RunUntilDone(client_->OpenVolume(name, AccessMode::kReader));
+  }
+
+  StatusCode ReadAndCheckHistory(Volume& reader) {
+    const Status status = simulation_.RunUntilDone(reader.Read({0, 1})).status();
+    if (!status.ok()) return status.code();
+    return simulation_.RunUntilDone(reader.CheckNoForcedRecovery(30s)).code();
+  }
+
+  // Leaves node0 with the only replicas.
+  void LoseTwoDisks() {
+    for (const size_t index : {1, 2}) {
+      nodes_[index].machine->LosePower();
+      nodes_[index].ReplaceDisk();
+    }
+    for (TestNode& node : nodes_) {
+      if (!node.process->IsRunning()) StartNode(node);
+    }
+    simulation_.RunFor(15s);
+  }
+
+  // Leaves node0 and node1 waiting for the log of node2.
+  void RestoreWithoutNode2(const proto::RestoreRequest& backup) {
+    for (TestNode& node : nodes_) node.machine->LosePower();
+    LoseEtcd();
+    ASSERT_TRUE(Restore(backup).ok());
+    RemoveNode("node2");
+    for (const size_t index : {0, 1}) StartNode(nodes_[index]);
+    ASSERT_TRUE(
+        WaitUntil([&] { return GetStatusText().find("--merge-only") != std::string::npos; }));
+  }
+
+  proto::ForceRecoveryRequest MakeRequest() {
+    proto::ForceRecoveryRequest request;
+    request.set_name("v");
+    request.set_volume_id(volume_->GetId().value);
+    request.add_chunk_indexes(0);
+    return request;
+  }
+};
+
+// K680. The parameter is whether the backup lists the snapshots.
+class MergedSnapshotTest : public RecoveryLossTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(, MergedSnapshotTest, testing::Bool());
+
+TEST_P(MergedSnapshotTest, MergeKeepsTheSnapshotsThatOneSourceHas) {
+  StartWithVolume(3, 3);
+  proto::RestoreRequest backup = BackUp();
+  nodes_[1].machine->LosePower();
+  for (const std::string text : {"mon", "tue"}) WriteAndCreateSnapshot(text);
+  if (GetParam()) backup = BackUp();
+  RestoreWithoutNode2(backup);
+  EXPECT_THAT(ForceRecovery().lost_snapshots(), IsEmpty());
+  EXPECT_THAT(ReadSnapshots(), ElementsAre("mon", "tue"));
+}
+
+// K680. The survivor delays its checkpoint for the absent member, and misses the last epoch.
+TEST_F(RecoveryLossTest, SurvivorOfAnEarlierEpochKeepsTheSnapshotsInItsLog) {
+  StartWithVolume(3, 3);
+  nodes_[1].machine->LosePower();
+  WriteAndCreateSnapshot("mon");
+  nodes_[0].machine->LosePower();
+  nodes_[2].machine->LosePower();
+  for (const size_t index : {1, 2}) StartNode(nodes_[index]);
+  WriteAndCreateSnapshot("tue");
+  LoseTwoDisks();
+  EXPECT_THAT(ForceRecovery().lost_snapshots(), ElementsAre("tue"));
+  EXPECT_THAT(ReadSnapshots(), ElementsAre("mon"));
+}
+
+// K681.
+TEST_F(RecoveryLossTest, UnansweredSurveyDeletesNoSnapshot) {
+  StartWithVolume(3, 3);
+  WriteAndCreateSnapshot("mon");
+  simulation_.RunFor(5s);
+  RestoreWithoutNode2(BackUp());
+  simulation_.GetNetwork().SetFilter([](const auto&, const auto&, const Message& message) {
+    return MatchMessage(message, kGetReplicaLogs) ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  EXPECT_THAT(Call(kForceMerge, MakeRequest()).status().message(),
+              HasSubstr("has not listed its replica"));
+  simulation_.GetNetwork().SetFilter(nullptr);
+  ForceRecovery();
+  EXPECT_THAT(ReadSnapshots(), ElementsAre("mon"));
+}
+
+// K681.
+TEST_F(RecoveryLossTest, RequestMustAcceptEachLostSnapshot) {
+  StartWithVolume(3, 3);
+  nodes_[0].machine->LosePower();
+  const SnapshotId id = WriteAndCreateSnapshot("mon");
+  WriteAndCreateSnapshot("tue");
+  LoseTwoDisks();
+  proto::ForceRecoveryRequest request = MakeRequest();
+  request.add_accepted_snapshot_ids(id);
+  EXPECT_THAT(Call(kForceRecovery, request).status().message(), HasSubstr("delete snapshot v@tue"));
+  EXPECT_THAT(ForceRecovery().lost_snapshots(), ElementsAre("mon", "tue"));
+}
+
+// K680. Only the first chunk knows of the snapshot.
+TEST_F(RecoveryLossTest, PlanListsLostSnapshotsThatTheBackupLacks) {
+  StartWithVolume(6, 3, /*chunk_count=*/2);
+  const proto::RestoreRequest backup = BackUp();
+  const auto members = DescribeVolume().chunks(1).replicas();
+  ASSERT_THAT(DescribeFirstChunk().replicas(),
+              Each(Not(AnyOfArray(members.begin(), members.end()))));
+  GetNode(members[0]).machine->LosePower();
+  const SnapshotId id = WriteAndCreateSnapshot("mon");
+  for (const int index : {1, 2}) GetNode(members[index]).machine->LosePower();
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  StartNode(GetNode(members[0]));
+  for (const int index : {1, 2}) RemoveNode(members[index]);
+  simulation_.RunFor(30s);
+  proto::ForceRecoveryRequest request;
+  request.set_name("v");
+  EXPECT_THAT(Call(kForceRecovery, request)->lost_snapshot_ids(), ElementsAre(id));
+}
+
+// K682.
+TEST_F(RecoveryLossTest, BackupFromDuringARecoveryKeepsLaterSnapshots) {
+  StartWithVolume(3, 3);
+  WriteAndCreateSnapshot("mon");
+  simulation_.RunFor(5s);
+  LoseTwoDisks();
+  ForceRecovery();
+  const proto::RestoreRequest backup = BackUp();
+  ASSERT_TRUE(WaitUntilHealthy());
+  OpenWriter();
+  WriteAndCreateSnapshot("tue");
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+  EXPECT_THAT(ReadSnapshots(), ElementsAre("mon", "tue"));
+}
+
+// K683.
+TEST_F(RecoveryLossTest, RecoveryEndsOnlyEarlierReaders) {
+  StartWithVolume(3, 3);
+  const auto earlier_reader = OpenReader();
+  OpenWriter();
+  EXPECT_EQ(ReadAndCheckHistory(*earlier_reader), StatusCode::kOk);
+  LoseTwoDisks();
+  ForceRecovery();
+  const auto later_reader = OpenReader();
+  EXPECT_EQ(ReadAndCheckHistory(*earlier_reader), StatusCode::kFenced);
+  OpenWriter();
+  EXPECT_EQ(ReadAndCheckHistory(*later_reader), StatusCode::kOk);
+}
+
+// K683. The restored record of the volume is from before the recovery.
+TEST_F(RecoveryLossTest, RestoreHidesNoRecoveryFromAnIdleReader) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  const auto earlier_reader = OpenReader();
+  LoseTwoDisks();
+  ForceRecovery();
+  ASSERT_TRUE(WaitUntilHealthy());
+  const auto later_reader = OpenReader();
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+  OpenWriter();
+  EXPECT_EQ(ReadAndCheckHistory(*earlier_reader), StatusCode::kFenced);
+  EXPECT_EQ(ReadAndCheckHistory(*later_reader), StatusCode::kOk);
+}
+
+}  // namespace
+}  // namespace cleat
