@@ -16,7 +16,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} chunks have bytes with no good copy"
-          action: "Run `cleat volume verify`, and restore those bytes from the database's backup."
+          action: "Start any node that `cleat status` names. Then restore what `cleat volume verify` lists."
       - alert: CleatChunksDegraded
         expr: max without (instance) (cleat_cluster_chunks{health="degraded"}) > 0
         for: 1m
@@ -31,6 +31,13 @@ groups:
         annotations:
           summary: "No controller is the leader, so leases expire and I/O waits"
           action: "Restore two etcd members and one controller."
+      - alert: CleatNoLeases
+        expr: max(cleat_lease_held) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No chunkserver has a lease, so all I/O waits"
+          action: "Run `cleat status`. If etcd has lost its data, keep the disks and restore the metadata."
       - alert: CleatProcessUnreachable
         expr: up{job="cleat"} == 0
         for: 2m

@@ -28,7 +28,22 @@ tests:
           - exp_labels: {severity: critical, health: damaged}
             exp_annotations:
               summary: "1 chunks have bytes with no good copy"
-              action: "Run `cleat volume verify`, and restore those bytes from the database's backup."
+              action: "Start any node that `cleat status` names. Then restore what `cleat volume verify` lists."
+  - interval: 1m
+    input_series:
+      - series: cleat_lease_held{instance="s1"}
+        values: 0x109
+      - series: cleat_lease_held{instance="s2"}
+        values: 1x9 0x99
+    alert_rule_test:
+      - {alertname: CleatNoLeases, eval_time: 9m, exp_alerts: []}
+      - alertname: CleatNoLeases
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: "No chunkserver has a lease, so all I/O waits"
+              action: "Run `cleat status`. If etcd has lost its data, keep the disks and restore the metadata."
   # A restart of 15 s raises no alert, and a change of leader does not reset one.
   - interval: 15s
     input_series:

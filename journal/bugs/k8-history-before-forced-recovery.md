@@ -41,8 +41,21 @@ even after the later ones had returned (independent test, model-run). It is now 
 Comparing all logs, as for a sole survivor, was rejected: a learner's uncommitted record would refuse an ordinary merge. The later replicas can only be exported
 (`MergeOfTheOldMembersIsRefusedWhileALaterHistoryIsRetained`).
 
-**What remains.** A forced recovery or a deletion is still undone if every disk that saw it is rolled back, or is given up by the operator, and no controller has it in its state directory. No process then holds the evidence.
-Members that start later [retain](k53-late-replicas-deleted.md) their replicas, and the status warns.
+**Fifth fix.** A model-made audit noted that a list which omits two stopped, intact disks was enough for the loss. One more witness exists: the machine that ran the command. `force-recover` now saves the cluster's summary beside its
+configuration file, before and after the recovery. `metadata restore` sends it, and it is stored in the cluster record if it is newer than the backup. Each leader then treats it like a controller's own summary, so it names the later nodes, their boots, the
+recovery and its lost snapshots.
+
+| Option | Result |
+| --- | --- |
+| Refuse an older backup without consent | Rejected: it is usually the only one, so the operator consents, and the loss is the same |
+| Record deletions too | Rejected: the file outlives a deliberate return of all machines to copies, and the status would then advise deleting a live volume. An undone deletion returns a volume, and loses nothing |
+| Send the file to the running controllers instead of storing it | Rejected: their restart before the verification would lose it |
+
+It costs one file, and the summary's size in the cluster record after such a restore.
+
+**What remains.** Take two histories. In one, all machines stop just after the backup. In the other, a recovery follows; then every disk that saw it is rolled back, or is stopped and not listed, every controller loses its state directory with etcd, and the
+restore runs with another configuration file. The backup, the request, the controllers and every running disk have the same bytes in both. The first must serve, so the second does too. The same holds for a deletion, without the condition on the file.
+Members that start later [retain](k53-late-replicas-deleted.md) their replicas, and the status warns. A backup after the recovery, which the runbook now asks for, ends the exposure.
 A deletion is also missed if its only witness is a disk that joined after an earlier restore of the same backup, since a disk from a rehearsal has the same contents.
 
 **Tests.** `NodeListRestoreTest`, `WitnessedForkRestoreTest`, `test_restore_serves_history_before_forced_recovery`, and

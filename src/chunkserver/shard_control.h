@@ -16,6 +16,7 @@
 #include "io/network.h"
 #include "replication/copy_rounds.h"
 #include "replication/witness.h"
+#include "rpc/heartbeat.pb.h"
 #include "rpc/latency_report.pb.h"
 #include "rpc/volume_limits.h"
 #include "store/store.h"
@@ -129,8 +130,8 @@ struct PrimaryReport {
   Epoch epoch = 0;
   PrimaryPhase phase = PrimaryPhase::kRecovering;
   std::vector<InSyncReplica> in_sync;  // Members and learners, the primary included.
-  bool has_unrepairable_data = false;  // Some bytes have no good copy, or the replicas differ.
-  uint64_t request_count = 0;          // Reads and writes since the grant.
+  proto::DamageLevel damage_level = proto::NO_DAMAGE;
+  uint64_t request_count = 0;  // Reads and writes since the grant.
   uint64_t request_bytes = 0;
   std::optional<WitnessRequest> witness_request;
 };

@@ -2,6 +2,7 @@
 #include "base/files.h"
 #include "cli/admin_session.h"
 #include "cli/credentials/recorded_revocations.h"
+#include "cli/recovery_summary.h"
 #include "cli/report.h"
 #include "controller/metadata/metadata_keys.h"
 #include "rpc/admin_methods.h"
@@ -164,6 +165,7 @@ Status RestoreMetadata(const GlobalOptions& global, const MetadataOptions& optio
   request.set_request_token(GenerateRequestToken());
   request.set_unix_time_seconds(std::chrono::system_clock::now().time_since_epoch() / 1s);
   request.set_overwrite(options.overwrite);
+  request.set_recovery_summary(LoadRecoverySummary(global));
   request.mutable_node_names()->Add(options.node_names.begin(), options.node_names.end());
   ProgressPrinter progress;
   for (int index = 0, upload_count = 1; index < backup.entries_size();) {

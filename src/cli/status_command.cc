@@ -74,11 +74,26 @@ std::vector<std::string> DescribeControlPlane(const std::vector<ControllerProbe>
   for (const std::string& problem : reporter->metadata_problems()) {
     messages.push_back(problem + "; see `journalctl -u etcd` there");
   }
+  if (!reporter->metadata_problems().empty()) return messages;
+  // A standby that lacks a member could not lead during the restart of another.
+  for (const auto& [address, response] : probes) {
+    if (!response.ok() || !response->body.election_error().empty()) continue;
+    for (const std::string& problem : response->body.metadata_problems()) {
+      messages.push_back(
+          fmt::format("for controller {}, {}; check its etcd settings and the network",
+                      response->body.name(), problem));
+    }
+  }
   return messages;
 }
 
+struct ControlPlaneReport {
+  std::vector<std::string> messages;
+  size_t fault_count = 0;  // The first messages. The others are of expiring certificates.
+};
+
 // Adds the expirations of the certificates of the controllers, etcd and this command.
-std::vector<std::string> InspectControlPlane(AdminSession& session) {
+ControlPlaneReport InspectControlPlane(AdminSession& session) {
   const std::vector<ControllerProbe> probes = session.Run(ProbeControllers);
   CertificateList certificates;
   for (const auto& [address, response] : probes) {
@@ -96,8 +111,9 @@ std::vector<std::string> InspectControlPlane(AdminSession& session) {
     if (!status.ok())
       messages.push_back(fmt::format("controller {}: {}", probes[index].address, status));
   }
+  const size_t fault_count = messages.size();
   std::ranges::move(DescribeExpirations(certificates), std::back_inserter(messages));
-  return messages;
+  return {std::move(messages), fault_count};
 }
 
 void PrintOutage(const GlobalOptions& global, std::vector<std::string> reasons) {
@@ -113,13 +129,13 @@ Status ShowStatus(const GlobalOptions& global, bool check, Duration timeout) {
   CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(global.config));
   session->AllowOtherCluster();
   // The probes come first, so that the cluster's status is as recent as possible when printed.
-  std::vector<std::string> warnings = InspectControlPlane(*session);
+  const ControlPlaneReport control_plane = InspectControlPlane(*session);
   const Result<proto::ClusterStatus> response = session->Call(kGetClusterStatus, {}, timeout);
   if (response.status().code() == StatusCode::kTimeout) {
-    PrintOutage(global, InspectControlPlane(*session));
+    PrintOutage(global, InspectControlPlane(*session).messages);
   }
   CLEAT_ASSIGN_OR_RETURN(proto::ClusterStatus status, response);
-  for (std::string& warning : warnings) status.add_warnings(std::move(warning));
+  for (const std::string& warning : control_plane.messages) status.add_warnings(warning);
   const ClusterSelector selector = session->CopyClusterSelector();
   const std::string cluster_id = FormatHexadecimalId(selector.GetAcceptedClusterId());
   if (const Status mismatch = selector.CheckCluster(selector.GetAcceptedClusterId());
@@ -131,6 +147,10 @@ Status ShowStatus(const GlobalOptions& global, bool check, Duration timeout) {
   report["cluster_id"] = cluster_id;
   PrintReport(global, report, DescribeStatus(status, cluster_id));
   if (check && !status.healthy()) return {StatusCode::kUnavailable, "the cluster is unhealthy"};
+  if (check && control_plane.fault_count > 0) {
+    return {StatusCode::kUnavailable, "stop no controller or etcd member yet: {}",
+            control_plane.messages.front()};
+  }
   return {};
 }
 
@@ -141,7 +161,9 @@ void DefineStatus(Command cleat) {
   };
   const Command command = cleat.AddSubcommand("status", "Show the cluster's health and problems");
   auto& options = command.MakeOptions<Options>();
-  command.AddOption("--check", options.check, "Exit with status 1 if the cluster is unhealthy");
+  command.AddOption("--check", options.check,
+                    "Exit with status 1 if the cluster is unhealthy, or a controller or etcd "
+                    "member is out of service");
   command.AddTimeoutOption("--timeout", options.timeout,
                            "How long to wait for a controller leader");
   command.SetAction([&options](const GlobalOptions& global) {

@@ -1,6 +1,7 @@
 #include "cli/volume_force_recover.h"
 
 #include "cli/admin_session.h"
+#include "cli/recovery_summary.h"
 #include "cli/report.h"
 #include "rpc/admin_methods.h"
 
@@ -13,12 +14,16 @@ constexpr Duration kRecoveryTimeout = 60s;
 struct ForceRecoverOptions {
   std::string name;
   bool accepts_data_loss = false;
+  bool accepts_torn_writes = false;
   bool merges_only = false;
   std::vector<std::string> discarded_nodes;
 };
 
 std::string DescribeSources(const proto::ForcedRecoveryPlan::Chunk& chunk) {
   if (chunk.source().empty()) return "none: the chunk becomes empty";
+  if (chunk.is_source_empty())
+    return chunk.source() + ", which has no data: the chunk becomes empty";
+  if (chunk.may_tear_writes()) return chunk.source() + ", which may have torn writes";
   if (chunk.second_source().empty()) return chunk.source();
   return fmt::format("{} and {}", chunk.source(), chunk.second_source());
 }
@@ -35,6 +40,7 @@ void PrintPlan(const GlobalOptions& global, const proto::ForcedRecoveryPlan& pla
   }
   if (is_forced) rows.push_back({"These chunks are being rebuilt from their most recent replicas"});
   ReportJson report = ConvertToJson(plan);
+  report.erase("cluster_summary");
   report["forced"] = is_forced;
   PrintReport(global, report, rows);
 }
@@ -52,6 +58,7 @@ Status ForceRecover(const GlobalOptions& global, const ForceRecoverOptions& opti
   CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(global.config));
   proto::ForceRecoveryRequest request;
   request.set_name(options.name);
+  request.set_accepts_torn_writes(options.accepts_torn_writes);
   for (const std::string& node : options.discarded_nodes) request.add_discarded_nodes(node);
   const auto method = options.merges_only ? kForceMerge : kForceRecovery;
   CLEAT_ASSIGN_OR_RETURN(auto plan, session->Call(method, request, kRecoveryTimeout));
@@ -82,7 +89,10 @@ Status ForceRecover(const GlobalOptions& global, const ForceRecoverOptions& opti
   request.set_volume_id(plan.volume_id());
   for (const auto& chunk : plan.chunks()) request.add_chunk_indexes(chunk.index());
   *request.mutable_accepted_snapshot_ids() = plan.lost_snapshot_ids();
+  // This one names the new members' nodes, in case the response is lost.
+  SaveRecoverySummary(global, plan.cluster_summary());
   CLEAT_ASSIGN_OR_RETURN(const auto executed, session->Call(method, request, kRecoveryTimeout));
+  SaveRecoverySummary(global, executed.cluster_summary());
   UpdateSources(executed, plan);
   PrintPlan(global, plan, /*is_forced=*/true);
   return {};
@@ -98,6 +108,8 @@ void DefineForceRecover(const Command& volume) {
   command.AddOption("NAME", options.name, "Volume name").Require();
   command.AddOption("--accept-data-loss", options.accepts_data_loss,
                     "Proceed although acknowledged writes may be lost; otherwise only list");
+  command.AddOption("--accept-torn-writes", options.accepts_torn_writes,
+                    "Proceed although a source was copying blocks, and may have part of a write");
   command.AddOption("--merge-only", options.merges_only,
                     "Recover only the chunks that keep two replicas");
   command.AddOption("--discard-replicas-on", options.discarded_nodes,

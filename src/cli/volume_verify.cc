@@ -1,18 +1,21 @@
 #include "cli/volume_verify.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include "cli/report.h"
 #include "rpc/admin_methods.h"
 #include "rpc/client_messages.h"
 #include "rpc/routing_methods.h"
+#include "rpc/snapshot_methods.h"
+#include "rpc/verify_findings.h"
 
 namespace cleat {
 namespace {
 
 constexpr Duration kStepTimeout = 15s;
 constexpr Duration kRetryDelay = 100ms;
-constexpr size_t kMaxListedFindings = 16;  // Of one chunk.
+constexpr size_t kMaxListedRepairs = 16;  // Of one chunk.
 
 bool IsTransient(const Status& status) {
   return ControllerClient::IsRetryable(status) || status.code() == StatusCode::kNotPrimary ||
@@ -25,6 +28,7 @@ class VolumeVerifier {
                  VerifyOptions options)
       : context_(context),
         volume_id_{volume.volume_id()},
+        volume_name_(volume.name()),
         options_(options),
         report_{.chunk_count = volume.chunk_count()} {}
 
@@ -63,14 +67,35 @@ class VolumeVerifier {
       co_await Sleep(clock, kRetryDelay);
     }
     if (findings.empty()) co_return status;
-    if (const size_t count = findings.size(); count > kMaxListedFindings) {
-      findings.resize(kMaxListedFindings);
-      findings.push_back(
-          fmt::format("{} more findings are in the primary's log", count - kMaxListedFindings));
+    size_t repair_count = 0;
+    std::erase_if(findings, [&](const std::string& finding) {
+      return finding.ends_with(kRepairedFinding) && ++repair_count > kMaxListedRepairs;
+    });
+    if (repair_count > kMaxListedRepairs) {
+      findings.push_back(fmt::format("{} more repairs are in the primary's log",
+                                     repair_count - kMaxListedRepairs));
     }
+    co_await NameSnapshots(findings);
     if (!status.ok()) findings.emplace_back(status.message());
     co_return Status(status.ok() ? StatusCode::kCorruptData : status.code(), "{}",
                      fmt::join(findings, "; "));
+  }
+
+  // A snapshot that is not listed keeps its ID.
+  Task<> NameSnapshots(std::vector<std::string>& findings) {
+    proto::ListSnapshotsRequest request;
+    request.set_volume_name(volume_name_);
+    const auto list =
+        co_await context_.controllers.Call(kListSnapshots, request, AdminSession::kDefaultTimeout);
+    if (!list.ok()) co_return;
+    for (const proto::Snapshot& snapshot : list->snapshots()) {
+      const std::string prefix = MakeSnapshotFindingPrefix(snapshot.snapshot_id());
+      for (std::string& finding : findings) {
+        if (!finding.starts_with(prefix)) continue;
+        finding.replace(0, prefix.size(),
+                        fmt::format("snapshot {}@{}: ", volume_name_, snapshot.name()));
+      }
+    }
   }
 
   // Advances `offset` to the end of the chunk, or to the first error.
@@ -85,7 +110,9 @@ class VolumeVerifier {
       if (response.body.next_offset <= offset) {
         co_return Status(StatusCode::kUnavailable, "no progress at offset {}", offset);
       }
-      if (!response.payload.empty()) findings.emplace_back(response.payload.view());
+      const std::vector<std::string> lines =
+          absl::StrSplit(std::string(response.payload.view()), '\n', absl::SkipEmpty());
+      findings.insert(findings.end(), lines.begin(), lines.end());
       verified_bytes_ += response.body.next_offset - offset;
       offset = response.body.next_offset;
       last_progress_time = context_.runtime.clock.Now();
@@ -121,6 +148,7 @@ class VolumeVerifier {
 
   AdminSession::Context& context_;
   VolumeId volume_id_;
+  std::string volume_name_;
   VerifyOptions options_;
   VerifyReport report_;
   uint64_t next_index_ = 0;

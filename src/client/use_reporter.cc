@@ -14,6 +14,13 @@ namespace {
 // Longer than the session of a leader that has died.
 constexpr Duration kElectionTimeout = 6s;
 
+void AddExpirations(Network& network, proto::VolumeUser& user) {
+  const std::optional<OwnCredential> own = network.PollOwnCredential();
+  if (!own) return;
+  user.set_credential_expiration_seconds(own->expiration.certificate_time.time_since_epoch() / 1s);
+  user.set_authority_expiration_seconds(own->expiration.authority_time.time_since_epoch() / 1s);
+}
+
 }  // namespace
 
 Task<> UseReporter::ReportUntilClosed(Source& source) {
@@ -26,7 +33,9 @@ Task<> UseReporter::ReportUntilClosed(Source& source) {
   Task<> new_request = witness_requests.WaitForNewRequest();
   for (Duration delay = interval;;) {
     co_await WaitWithTimeout(runtime_.clock, new_request, delay);
-    const auto response = co_await SendReport(controller_index, source.BuildReport());
+    proto::ReportUseRequest report = source.BuildReport();
+    AddExpirations(runtime_.network, *report.mutable_user());
+    const auto response = co_await SendReport(controller_index, std::move(report));
     if (response.ok()) {
       for (const proto::ChunkEpoch& request : response->witness_requests()) {
         witness_requests.AddRequest(request.index(), request.epoch());

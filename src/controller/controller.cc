@@ -267,6 +267,9 @@ class ElectedController final : public Controller {
   }
 
   void AddEarlierSummaries() {
+    // An administrator may have rehearsed a restore, as if on a disk that joined after each one.
+    leader_->GetRestoreVerifier().AddSummary(
+        leader_->GetContext().state.cluster.record.recovery_summary(), UINT64_MAX);
     for (const std::string& summary : summaries_.GetEarlierSummaries())
       leader_->GetRestoreVerifier().AddSummary(summary);
   }

@@ -120,6 +120,28 @@ void AddRestoredVolumes(ClusterState& state, proto::ClusterStatus& status) {
   }
 }
 
+// The chunks that the backup has do not show whether later volumes are missing.
+void AddMissingVolumes(const ClusterState& state, const RestoreVerifier& verifier,
+                       proto::ClusterStatus& status) {
+  if (state.cluster.record.restore_version() == 0) return;
+  if (const NodeState* node = FindUnreportedNode(state)) {
+    status.add_reasons(fmt::format(
+        "node {0} has not reported since the restore, so volumes may be missing or unavailable; "
+        "start it, or run `cleat node remove {0} --no-wait` if it is lost",
+        node->record.name()));
+  } else if (verifier.IsAddingRecords()) {
+    status.add_reasons("the nodes and volumes that the backup lacks are being added");
+  } else {
+    for (const auto& [id, size_bytes] : state.reported_sizes) {
+      if (!state.IsVolumeUnknown(id) || state.reported_deletions.Contains(id.value)) continue;
+      AddMessage(*status.mutable_warnings(),
+                 fmt::format("volume {} was created after the backup, and no node has reported a "
+                             "replica of it; start any removed node on its earlier disk",
+                             id));
+    }
+  }
+}
+
 void AddMissedMembers(ClusterState& state, const NodeState& node, proto::ClusterStatus& status) {
   for (const ChunkId id : ListRetainedReplicas(state, node)) {
     AddMessage(
@@ -151,6 +173,21 @@ void AddKeptMembers(const ClusterState& state, proto::ClusterStatus& status) {
                     "on its disk and with free space, or run `cleat node remove {0} "
                     "--no-wait` if it is lost",
                     node->record.name()));
+  }
+}
+
+void AddFailedRepairs(const ClusterState& state, proto::ClusterStatus& status) {
+  for (const auto& [name, volume] : state.GetVolumesByName()) {
+    if (volume->health_counts[static_cast<size_t>(ChunkHealth::kDegraded)] == 0) continue;
+    const auto count = std::ranges::count_if(volume->chunks, [](const ChunkState& chunk) {
+      return chunk.health == ChunkHealth::kDegraded && chunk.damage_level != proto::NO_DAMAGE;
+    });
+    if (count == 0) continue;
+    AddMessage(*status.mutable_reasons(),
+               fmt::format("{0} chunks of {1} have a damaged replica that is not repaired yet; "
+                           "overwrite nothing; if this lasts, `cleat volume verify {1}` names the "
+                           "replica, whose disk must be corrected or replaced",
+                           count, name));
   }
 }
 
@@ -204,6 +241,7 @@ void AddChunkHealth(ClusterState& state, const RestoreVerifier& verifier,
       report(ChunkHealth::kDegraded,
              "have fewer than three replicas in sync; they catch up once their nodes are "
              "reachable, so stop no other node until then"));
+  AddFailedRepairs(state, status);
 }
 
 bool IsDirectoryRefused(const LeaderContext& context, const NodeState& node) {
@@ -247,6 +285,12 @@ std::string DescribeFault(const LeaderContext& context, const NodeState& node, s
         is_needed ? "unavailable chunks may need its data, so keep the disk, correct its fault"
                   : fmt::format("replace the disk, run `cleat node replace-disk {}`",
                                 node.record.name()));
+  }
+  if (!node.IsActive() && !node.chunks.empty() && rack_count < kReplicaCount) {
+    return fmt::format(
+        "is being {}, so it gets no replicas, and no third rack can take them; add a chunkserver, "
+        "or return this one to service with `cleat node drain {} --cancel`",
+        node.IsBeingRemoved() ? "removed" : "drained", node.record.name());
   }
   if (stats.is_clock_rate_wrong())
     return "gets no lease, as its clock rate is off by over 5%; check its clock source and NTP";
@@ -412,8 +456,13 @@ void AddDiskFaults(const ClusterState& state, proto::ClusterStatus& status) {
   }
 }
 
-void AddExpirations(const ClusterState& state, proto::ClusterStatus& status) {
+void AddExpirations(const LeaderContext& context, proto::ClusterStatus& status) {
+  ClusterState& state = context.state;
   CertificateList certificates;
+  for (const auto& [id, expiration] : context.volume_users.ListExpirations(context.Now())) {
+    if (const VolumeState* volume = state.FindVolume(id))
+      AddCredential(certificates, "a client of volume " + volume->record.name(), expiration);
+  }
   for (const NodeState* node : state.GetNodes()) {
     const proto::NodeStats& stats = node->session.stats;
     if (node->IsRemoved() || stats.credential_expiration_seconds() == 0) continue;
@@ -445,6 +494,7 @@ proto::ClusterStatus BuildClusterStatus(const LeaderContext& context,
   AddForeignNodes(context, history, status);
   AddChunkHealth(context.state, verifier, status);
   AddRestoredVolumes(context.state, status);
+  AddMissingVolumes(state, verifier, status);
   status.set_healthy(status.reasons().empty());
   status.set_live_rack_count(CountAcceptingRacks(state));
   AddNodes(context, status);
@@ -461,7 +511,7 @@ proto::ClusterStatus BuildClusterStatus(const LeaderContext& context,
       !warning.empty()) {
     status.add_warnings(std::move(warning));
   }
-  AddExpirations(state, status);
+  AddExpirations(context, status);
   status.set_heartbeat_count(context.heartbeat_count);
   status.set_transaction_count(context.transactions.GetTransactionCount());
   status.set_grant_count(context.grant_count);

@@ -31,6 +31,7 @@ def test_status_names_failures_and_remedies(cluster):
                       f"controller {cluster.get_node('controller-2').address} does not answer",
                       f"etcd member {cluster.get_node('etcd-3').address} is unavailable")
     cluster.wait_until_healthy()
+    assert "stop no controller or etcd member" in cluster.get_error("status", "--check")
 
     cluster.kill_node("chunkserver-1")
     wait_for_messages(cluster, "reasons", "(of orders) have fewer than three replicas in sync",

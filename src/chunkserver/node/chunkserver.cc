@@ -129,8 +129,10 @@ class RunningChunkserver final : public Chunkserver {
   }
 
   Task<> MonitorDisk() {
-    HandleDiskFault(co_await disk_monitor_.WaitForFailure(
-        [this](const Status& hang) { heartbeats_->ReportDiskHang(hang); }));
+    HandleDiskFault(co_await disk_monitor_.WaitForFailure([this](const Status& hang) {
+      metrics_.SetDiskHang(!hang.ok());
+      heartbeats_->ReportDiskHang(hang);
+    }));
   }
 
   void HandleDiskFault(const Status& status) {

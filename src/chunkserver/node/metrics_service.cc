@@ -57,7 +57,7 @@ MetricsService::MetricsService(NodeContext& context) : context_(context) {
 
 Task<ChunkserverMetrics> MetricsService::Collect() {
   ChunkserverMetrics metrics{.has_assignment = context_.applied_version != 0,
-                             .has_failed_disk = has_failed_disk_};
+                             .has_failed_disk = has_failed_disk_ || has_hung_disk_};
   metrics.shard = co_await context_.shard.CollectMetrics();
   if (const Result<DiskSpace> space = context_.disk.GetSpace(); space.ok()) metrics.space = *space;
   co_return metrics;

@@ -12,6 +12,7 @@ class MetricsService {
 
   Task<ChunkserverMetrics> Collect();
   void NoteDiskFailure() { has_failed_disk_ = true; }
+  void SetDiskHang(bool is_hung) { has_hung_disk_ = is_hung; }
   // Refuses further requests, so that none is on the shard's thread once the shard has stopped.
   void Stop() { is_stopped_ = true; }
 
@@ -20,6 +21,7 @@ class MetricsService {
 
   NodeContext& context_;
   bool has_failed_disk_ = false;
+  bool has_hung_disk_ = false;
   bool is_stopped_ = false;
   size_t pending_request_count_ = 0;
   TaskGroup requests_;

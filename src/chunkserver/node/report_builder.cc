@@ -33,7 +33,7 @@ void EncodePrimary(const PrimaryReport& report, uint64_t allocated_bytes,
   message.set_chunk_index(report.chunk.index);
   message.set_epoch(report.epoch);
   message.set_phase(ConvertPhase(report.phase));
-  message.set_has_unrepairable_data(report.has_unrepairable_data);
+  message.set_damage_level(report.damage_level);
   message.set_allocated_bytes(allocated_bytes);
   for (const InSyncReplica& replica : report.in_sync) {
     proto::InSyncReplica& entry = *message.add_in_sync();
@@ -62,7 +62,7 @@ void EncodeCopy(const CopyReport& report, proto::CopyReport& message) {
 }
 
 auto TieState(const PrimaryReport& report) {
-  return std::tie(report.epoch, report.phase, report.in_sync, report.has_unrepairable_data);
+  return std::tie(report.epoch, report.phase, report.in_sync, report.damage_level);
 }
 
 }  // namespace

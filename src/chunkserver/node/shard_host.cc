@@ -125,6 +125,7 @@ struct ShardHost::Remote {
       log.set_prefix_snapshot_id((is_copying ? checkpoint : prefix).GetLatestId());
       const auto& descriptions = prefix.GetDescriptions();
       log.set_described_snapshot_id(descriptions.empty() ? 0 : descriptions.rbegin()->first);
+      log.set_has_unfinished_copy(is_copying && state.image_valid_at > state.checkpoint_seq);
       snapshots.Merge(prefix);
       if (request.needs_writer_epoch() && !state.is_damaged) {
         log.set_writer_epoch(replica->GetRecordLog().BuildRequestTable().GetWriterEpoch());

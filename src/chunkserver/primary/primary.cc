@@ -232,7 +232,7 @@ PrimaryReport Primary::BuildReport() const {
           .epoch = epoch_,
           .phase = phase_,
           .in_sync = log_ ? group_.ListInSync() : std::vector<InSyncReplica>(),
-          .has_unrepairable_data = serving_ && serving_->HasUnrepairableData(),
+          .damage_level = serving_ ? serving_->GetDamageLevel() : proto::NO_DAMAGE,
           .request_count = request_count_,
           .request_bytes = request_bytes_,
           .witness_request = witness_.request};

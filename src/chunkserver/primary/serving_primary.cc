@@ -1,5 +1,7 @@
 #include "chunkserver/primary/serving_primary.h"
 
+#include <fmt/ranges.h>
+
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
@@ -302,11 +304,7 @@ Task<> ServingPrimary::ServeVerify(uint64_t offset, bool returns_finding, Client
     reply.SendStatus(Status(StatusCode::kUnavailable, "{}", step.status()));
     co_return;
   }
-  const std::string finding =
-      step->finding.ok()
-          ? ""
-          : fmt::format("{}; {}", step->finding,
-                        step->is_repaired ? "it has been repaired" : "the repair failed");
+  const std::string finding = fmt::to_string(fmt::join(step->findings, "\n"));
   if (finding.empty() || returns_finding) {
     reply.SendResponse(Packet<VerifyResponse>{{step->next_offset}, Buffer::CopyFrom(finding)});
   } else {

@@ -55,8 +55,9 @@ class ServingPrimary final : private Sequencer::Host {
   // For a planned handover: admits no more writes.
   void StopAdmitting() { is_admitting_ = false; }
   bool HasUncommitted() const { return sequencer_.HasUncommitted(); }
-  bool HasUnrepairableData() const {
-    return damage_repairer_.HasUnrepairableData() || verifier_.HasUnrepairedDifference();
+  proto::DamageLevel GetDamageLevel() const {
+    return verifier_.HasUnrepairedDifference() ? proto::UNREPAIRABLE_DAMAGE
+                                               : damage_repairer_.GetDamageLevel();
   }
 
   Seq GetLastSeq() const { return sequencer_.GetLastSeq(); }

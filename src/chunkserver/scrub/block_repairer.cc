@@ -21,17 +21,29 @@ ByteRange GetBounds(const RangeSet& ranges) {
 
 }  // namespace
 
-Task<Status> BlockRepairer::RepairBlocks(size_t target, RangeDigest damage) {
+Task<BlockRepairer::Repair> BlockRepairer::RepairBlocks(size_t target, RangeDigest damage) {
+  Repair repair;
+  for (const ByteRange range : damage.corrupt_ranges) repair.remaining.Insert(range);
+  repair.without_source = repair.remaining;
+  repair.status = co_await CopyFromSources(target, damage, repair);
+  // Merged fragments have no single source.
+  RangeSet merged = repair.without_source;
+  for (const ByteRange range : repair.remaining.GetRanges()) merged.Erase(range);
+  for (const ByteRange range : merged.GetRanges()) repair.without_source.Erase(range);
+  co_return repair;
+}
+
+Task<Status> BlockRepairer::CopyFromSources(size_t target, const RangeDigest& damage,
+                                            Repair& repair) {
   // The source must be as new as any checkpoint that the target may take meanwhile.
   members_.LowerCheckpointLimitToStableSeq();
   members_.DeselectBase();
-  RangeSet ranges;
-  for (const ByteRange range : damage.corrupt_ranges) ranges.Insert(range);
+  RangeSet& ranges = repair.remaining;
   Status failure;
   size_t absent_count = 0;
   for (size_t step = 1; step < kReplicaCount && !ranges.IsEmpty(); ++step) {
     const size_t source = (target + step) % kReplicaCount;
-    const Status status = co_await CopyIntactBlocks(source, target, ranges, damage.has_read_error);
+    const Status status = co_await CopyIntactBlocks(source, target, repair, damage.has_read_error);
     if (status.ok()) continue;
     if (members_.IsAvailable(source)) {
       failure = status;
@@ -58,8 +70,9 @@ Task<Status> BlockRepairer::RepairBlocks(size_t target, RangeDigest damage) {
                    "{}, and only a replica that is not in sync may have a good copy", damaged);
 }
 
-Task<Status> BlockRepairer::CopyIntactBlocks(size_t source, size_t target, RangeSet& ranges,
+Task<Status> BlockRepairer::CopyIntactBlocks(size_t source, size_t target, Repair& repair,
                                              bool is_target_unreadable) {
+  RangeSet& ranges = repair.remaining;
   Status failure;
   RangeSet sendable = ranges;
   RangeSet intact;
@@ -76,6 +89,7 @@ Task<Status> BlockRepairer::CopyIntactBlocks(size_t source, size_t target, Range
       failure = {StatusCode::kIoError, "a source is unreadable"};
     }
   }
+  for (const ByteRange range : sendable.GetRanges()) repair.without_source.Erase(range);
   // An image update takes many round trips to the disk, so each has as many ranges as possible.
   while (!sendable.IsEmpty()) {
     const ByteRange first = sendable.GetRanges().front();

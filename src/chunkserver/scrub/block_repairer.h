@@ -4,6 +4,11 @@
 
 namespace cleat {
 
+// Whether a repair has failed because no replica that is in sync has the blocks.
+inline bool LacksSource(const Status& status) {
+  return status.code() == StatusCode::kCorruptData || status.code() == StatusCode::kNotFound;
+}
+
 // Replaces blocks of one replica with those of another (V1). Indexes are those of MemberAccess, and
 // callers hold the permit of MemberAccess::HoldCheckpoints.
 class BlockRepairer {
@@ -11,9 +16,16 @@ class BlockRepairer {
   BlockRepairer(Replica& replica, const ReplicaGroup& group, MemberAccess& members)
       : replica_(replica), group_(group), members_(members) {}
 
-  // Replaces the corrupt ranges of `damage`, as far as a source has them. Fails with kCorruptData
-  // if no replica has a good copy, and with kNotFound if only one that is not in sync may have.
-  Task<Status> RepairBlocks(size_t target, RangeDigest damage);
+  struct Repair {
+    // kCorruptData if no replica has a good copy, and kNotFound if only one that is not in sync
+    // may have.
+    Status status;
+    RangeSet remaining;       // Not repaired.
+    RangeSet without_source;  // The part of `remaining` that no source was found to have intact.
+  };
+
+  // Replaces the corrupt ranges of `damage`, as far as a source has them.
+  Task<Repair> RepairBlocks(size_t target, RangeDigest damage);
   // `outlier` differs from the other two in `range`, with valid checksums.
   Task<Status> RepairDifference(size_t outlier, ByteRange range);
 
@@ -21,10 +33,12 @@ class BlockRepairer {
   // Copies the blocks of `range` that `source` has ever had written or discarded, and returns the
   // others.
   Task<Result<RangeSet>> CopyWrittenBlocks(size_t source, size_t target, ByteRange range);
-  // Removes what it has copied from `ranges`.
-  Task<Status> CopyIntactBlocks(size_t source, size_t target, RangeSet& ranges,
+  // Returns the status of `repair`, and updates its ranges.
+  Task<Status> CopyFromSources(size_t target, const RangeDigest& damage, Repair& repair);
+  // Updates the ranges of `repair`.
+  Task<Status> CopyIntactBlocks(size_t source, size_t target, Repair& repair,
                                 bool is_target_unreadable);
-  // As CopyIntactBlocks, for blocks of which a source has the bytes that `target` lacks (V5).
+  // Removes from `ranges` the blocks of which a source has the bytes that `target` lacks (V5).
   Task<Status> MergeFragments(size_t target, RangeSet& ranges);
 
   Replica& replica_;

@@ -11,11 +11,6 @@
 namespace cleat {
 namespace {
 
-// Whether a repair has failed because no replica that is in sync has the blocks.
-bool LacksSource(const Status& status) {
-  return status.code() == StatusCode::kCorruptData || status.code() == StatusCode::kNotFound;
-}
-
 // A failure that leaves a source untried takes precedence.
 void KeepWorseFailure(Status& failure, const Status& status) {
   if (!status.ok() && (failure.ok() || !LacksSource(status))) failure = status;
@@ -31,11 +26,18 @@ DamageRepairer::DamageRepairer(Replica& replica, const ReplicaGroup& group, Memb
   }
 }
 
-bool DamageRepairer::HasUnrepairableData() const {
-  for (size_t index = 1; index < kReplicaCount; ++index) {
-    if (has_failed_repair_[index] && members_.IsAvailable(index)) return true;
+proto::DamageLevel DamageRepairer::GetDamageLevel() const {
+  proto::DamageLevel level = proto::NO_DAMAGE;
+  if (replica_.HasDamagedImage()) {
+    level = std::max(levels_[0], found_levels_[0]);
+    if (level == proto::NO_DAMAGE ||
+        classified_discovery_count_ != replica_.GetState().damage_discovery_count)
+      level = std::max(level, proto::UNEXAMINED_DAMAGE);
   }
-  return replica_.HasDamagedImage();
+  for (size_t index = 1; index < kReplicaCount; ++index) {
+    if (members_.IsAvailable(index)) level = std::max(level, levels_[index]);
+  }
+  return level;
 }
 
 Task<Status> DamageRepairer::RepairLocal(ByteRange range) {
@@ -74,10 +76,13 @@ Task<> DamageRepairer::RunRepairs() {
     const auto conditions = get_conditions();
     const Instant start_time = context.Now();
     for (size_t index = 0; index < kReplicaCount; ++index) {
+      const uint64_t discovery_count = replica_.GetState().damage_discovery_count;
+      found_levels_[index] = proto::NO_DAMAGE;
       const Status status = HasKnownDamage(index) ? co_await RepairKnownDamage(index) : Status();
-      const bool has_failed = !status.ok() && members_.IsAvailable(index);
-      if (std::exchange(has_failed_repair_[index], has_failed) == has_failed) continue;
-      if (has_failed)
+      const proto::DamageLevel level = ClassifyRepair(index, status);
+      if (index == 0) classified_discovery_count_ = discovery_count;
+      if (std::exchange(levels_[index], level) == level) continue;
+      if (level != proto::NO_DAMAGE)
         spdlog::error("a replica of chunk {} stays damaged: {}", replica_.GetChunk(), status);
       context.events.on_report_changed();
     }
@@ -89,9 +94,29 @@ Task<> DamageRepairer::RunRepairs() {
     }
     delay = std::min(2 * delay, kMaxRepairRetryDelay);
   }
-  if (std::ranges::count(std::exchange(has_failed_repair_, {}), true) > 0) {
+  found_levels_ = {};
+  if (std::ranges::max(std::exchange(levels_, {})) != proto::NO_DAMAGE) {
     context.events.on_report_changed();
   }
+}
+
+proto::DamageLevel DamageRepairer::ClassifyRepair(size_t index, const Status& status) const {
+  if (status.ok() || !members_.IsAvailable(index)) return proto::NO_DAMAGE;
+  const proto::DamageLevel level = found_levels_[index];
+  if (level != proto::NO_DAMAGE && level != proto::UNEXAMINED_DAMAGE) return level;
+  // A transient failure does not show that a good copy has appeared.
+  return std::max(levels_[index], proto::UNEXAMINED_DAMAGE);
+}
+
+Task<Status> DamageRepairer::RepairBlocks(size_t index, RangeDigest damage) {
+  const BlockRepairer::Repair repair = co_await blocks_.RepairBlocks(index, std::move(damage));
+  if (repair.status.ok()) co_return Status();
+  proto::DamageLevel level = proto::DAMAGE_WITH_GOOD_COPY;
+  if (!repair.without_source.IsEmpty()) {
+    level = LacksSource(repair.status) ? proto::UNREPAIRABLE_DAMAGE : proto::UNEXAMINED_DAMAGE;
+  }
+  found_levels_[index] = std::max(found_levels_[index], level);
+  co_return repair.status;
 }
 
 Task<Status> DamageRepairer::RepairKnownDamage(size_t index) {
@@ -137,7 +162,7 @@ Task<Status> DamageRepairer::RepairSnapshot(size_t index, SnapshotSelector snaps
                               co_await members_.ComputeDigest(index, range, kRepairStepBytes));
     range = ByteRange::FromBounds(digest.range.end(), range.end());
     if (digest.corrupt_ranges.empty()) continue;
-    KeepWorseFailure(failure, co_await blocks_.RepairBlocks(index, digest));
+    KeepWorseFailure(failure, co_await RepairBlocks(index, digest));
   }
   co_return failure;
 }
@@ -200,7 +225,7 @@ Task<Result<bool>> DamageRepairer::RepairStep(size_t index, ByteRange& range) {
   }
   range = ByteRange::FromBounds(digest.range.end(), range.end());
   if (digest.corrupt_ranges.empty()) co_return false;
-  CLEAT_CO_RETURN_IF_ERROR(co_await blocks_.RepairBlocks(index, digest));
+  CLEAT_CO_RETURN_IF_ERROR(co_await RepairBlocks(index, digest));
   spdlog::error("a replica of chunk {} was damaged at offset {}, and has been repaired",
                 replica_.GetChunk(), digest.corrupt_ranges.front().offset);
   co_return true;

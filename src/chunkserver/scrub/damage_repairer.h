@@ -14,15 +14,15 @@ class DamageRepairer {
   DamageRepairer(Replica& replica, const ReplicaGroup& group, MemberAccess& members,
                  BlockRepairer& blocks);
 
-  // Whether the local replica has damage, or a voter's could not be repaired.
-  bool HasUnrepairableData() const;
+  // Of the local replica's damage, and of a voter's that could not be repaired.
+  proto::DamageLevel GetDamageLevel() const;
   // Whether every voter that is in sync has been found to lack the local replica's damaged blocks.
   bool HasExhaustedSources() const {
     return exhausted_discovery_count_ == replica_.GetState().damage_discovery_count;
   }
 
   // Repairs the first damaged blocks of the local replica in `range`. Fails as
-  // BlockRepairer::RepairBlocks.
+  // BlockRepairer::Repair::status.
   Task<Status> RepairLocal(ByteRange range);
   // Repairs the damage that the replicas know of, in the background, until none is left (V2).
   void ScheduleRepairs();
@@ -41,6 +41,10 @@ class DamageRepairer {
   Task<Status> ReplaceRecord(RecordHeader header, ReplicaGroup::Link voter);
   Task<> RepairRecordsAndCheckpoint();
   Task<Status> RepairKnownDamage(size_t index);
+  // Raises `found_levels_` if it fails.
+  Task<Status> RepairBlocks(size_t index, RangeDigest damage);
+  // Returns the level after an attempt to repair all known damage of the replica.
+  proto::DamageLevel ClassifyRepair(size_t index, const Status& status) const;
   // Examines the beginning of `range` and removes it from `range`, and repairs its damaged blocks.
   // Returns whether there was any. Fails as RepairLocal.
   Task<Result<bool>> RepairStep(size_t index, ByteRange& range);
@@ -53,8 +57,10 @@ class DamageRepairer {
   MemberAccess& members_;
   BlockRepairer& blocks_;
   std::array<bool, kReplicaCount> has_reported_damage_{};
-  std::array<bool, kReplicaCount> has_failed_repair_{};
+  std::array<proto::DamageLevel, kReplicaCount> levels_{};        // After the last attempt.
+  std::array<proto::DamageLevel, kReplicaCount> found_levels_{};  // In the current attempt.
   std::optional<uint64_t> exhausted_discovery_count_;
+  uint64_t classified_discovery_count_ = 0;  // At the start of the attempt of `levels_[0]`.
   Task<> repairs_;
   Task<> damage_checkpoint_;
 };

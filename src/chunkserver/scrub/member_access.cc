@@ -64,6 +64,11 @@ bool MemberAccess::IsDeleted(SnapshotSelector snapshot) const {
   });
 }
 
+std::string MemberAccess::DescribeReplica(size_t index) const {
+  if (index == 0) return "the primary's replica";
+  return "the replica at " + group_.GetVoters()[index - 1]->GetMember().endpoint.address;
+}
+
 bool MemberAccess::IsAvailable(size_t index) const {
   return index == 0 || group_.GetVoters()[index - 1]->IsAvailable(replica_.GetContext().Now());
 }

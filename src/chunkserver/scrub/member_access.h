@@ -27,6 +27,7 @@ class MemberAccess {
   // Whether the snapshot or its base has been deleted.
   bool IsDeleted(SnapshotSelector snapshot) const;
   bool IsAvailable(size_t index) const;
+  std::string DescribeReplica(size_t index) const;
   Task<Result<std::vector<ByteRange>>> ListDamage(size_t index);
 
   // The remaining methods require the permit of HoldCheckpoints.

@@ -2,8 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <map>
+
 #include "base/test_hooks.h"
 #include "base/tuning.h"
+#include "rpc/verify_findings.h"
 
 namespace cleat {
 namespace {
@@ -25,14 +28,13 @@ Task<Result<Verifier::Step>> Verifier::VerifyStep(uint64_t offset, uint64_t max_
   if (snapshots.empty()) co_return co_await CompareRange({}, range, max_read_bytes);
   range = replica_.GetStored().GetSnapshotReader().ClipToDataBytes(range, max_read_bytes);
   snapshots.emplace_back();  // The present contents are last, as their digest records the progress.
-  Step step{.next_offset = range.end(), .is_repaired = true};
+  Step step{.next_offset = range.end()};
   for (const SnapshotSelector snapshot : snapshots) {
     for (ByteRange rest = range; !rest.empty();) {
       const Result<Step> part = co_await CompareRange(snapshot, rest, max_read_bytes);
       if (members_.IsDeleted(snapshot)) break;
       CLEAT_CO_RETURN_IF_ERROR(part);
-      if (step.finding.ok()) step.finding = part->finding;
-      step.is_repaired &= part->is_repaired;
+      std::ranges::copy(part->findings, std::back_inserter(step.findings));
       step.read_bytes += part->read_bytes;
       rest = ByteRange::FromBounds(part->next_offset, rest.end());
     }
@@ -49,36 +51,61 @@ Task<Result<Verifier::Step>> Verifier::CompareRange(SnapshotSelector snapshot, B
   // A snapshot's digest is zero if nothing has changed.
   const bool is_unchanged = snapshot.id != 0 && digests[0].digest == 0;
   Step step{.next_offset = range.end(), .read_bytes = is_unchanged ? kBlockBytes : max_read_bytes};
-  Status repair;
-  std::array<uint64_t, kReplicaCount> values{};
-  for (size_t index = 0; index < kReplicaCount; ++index) {
-    const RangeDigest& digest = digests[index];
-    values[index] = digest.digest;
-    if (digest.corrupt_ranges.empty()) continue;
-    step.finding = Status(StatusCode::kCorruptData, "a replica of chunk {} is damaged at offset {}",
-                          replica_.GetChunk(), digest.corrupt_ranges.front().offset);
-    if (const Status status = co_await blocks_.RepairBlocks(index, digest); !status.ok())
-      repair = status;
-  }
-  if (step.finding.ok()) {
-    if (std::ranges::count(values, values[0]) != kReplicaCount) {
+  step.findings = co_await RepairDamage(digests);
+  if (step.findings.empty()) {
+    std::array<uint64_t, kReplicaCount> values{};
+    std::ranges::transform(digests, values.begin(), &RangeDigest::digest);
+    bool is_unrepaired = std::ranges::count(values, values[0]) != kReplicaCount;
+    if (is_unrepaired) {
       // Valid checksums over different contents: a disk has lost or misdirected a write.
       CLEAT_COVER("replicas_differ");
-      step.finding =
-          Status(StatusCode::kCorruptData, "replicas of chunk {} differ in bytes {} to {}",
-                 replica_.GetChunk(), range.offset, range.end());
-      const std::optional<size_t> outlier = FindOutlier(values);
-      repair = step.finding;
-      if (outlier && snapshot.id == 0) repair = co_await blocks_.RepairDifference(*outlier, range);
+      if (const std::optional<size_t> outlier = FindOutlier(values); outlier && snapshot.id == 0) {
+        is_unrepaired = !(co_await blocks_.RepairDifference(*outlier, range)).ok();
+      }
+      const uint64_t offset = replica_.GetChunk().index * kChunkBytes + range.offset;
+      step.findings.push_back(fmt::format("the replicas differ in bytes {} to {}; {}", offset,
+                                          offset + range.length,
+                                          is_unrepaired ? "the repair failed" : kRepairedFinding));
     }
-    RecordDifference(snapshot.id, range, /*is_unrepaired=*/!repair.ok());
+    RecordDifference(snapshot.id, range, is_unrepaired);
   }
-  if (!step.finding.ok() && snapshot.id != 0) {
-    step.finding = step.finding.WithContext(fmt::format("snapshot {}", snapshot.id));
+  for (std::string& finding : step.findings) {
+    if (snapshot.id != 0) finding = MakeSnapshotFindingPrefix(snapshot.id) + finding;
+    spdlog::error("chunk {}: {}", replica_.GetChunk(), finding);
   }
-  if (!step.finding.ok()) spdlog::error("{}; repair: {}", step.finding, repair);
-  step.is_repaired = repair.ok();
   co_return step;
+}
+
+Task<std::vector<std::string>> Verifier::RepairDamage(const Digests& digests) {
+  std::map<std::string, RangeSet> ranges_by_outcome;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    if (digests[index].corrupt_ranges.empty()) continue;
+    const BlockRepairer::Repair repair = co_await blocks_.RepairBlocks(index, digests[index]);
+    const auto add_ranges = [&](const std::vector<ByteRange>& ranges, const RangeSet& excluded,
+                                const std::string& outcome) {
+      RangeSet set;
+      for (const ByteRange range : ranges) set.Insert(range);
+      for (const ByteRange range : excluded.GetRanges()) set.Erase(range);
+      for (const ByteRange range : set.GetRanges()) ranges_by_outcome[outcome].Insert(range);
+    };
+    add_ranges(digests[index].corrupt_ranges, repair.remaining, std::string(kRepairedFinding));
+    add_ranges(repair.remaining.GetRanges(), repair.without_source,
+               fmt::format("the repair of {} failed, but another replica has a good copy",
+                           members_.DescribeReplica(index)));
+    add_ranges(repair.without_source.GetRanges(), {},
+               LacksSource(repair.status)
+                   ? "the repair failed, as no replica has a good copy"
+                   : "the repair failed, and no good copy has been found yet");
+  }
+  std::vector<std::string> findings;
+  for (const auto& [outcome, ranges] : ranges_by_outcome) {
+    for (const ByteRange range : ranges.GetRanges()) {
+      findings.push_back(
+          fmt::format("a range of {} bytes is damaged at offset {}; {}", range.length,
+                      replica_.GetChunk().index * kChunkBytes + range.offset, outcome));
+    }
+  }
+  co_return findings;
 }
 
 Task<> Verifier::RunScrubs() {

@@ -2,6 +2,8 @@
 
 #include <array>
 #include <optional>
+#include <string>
+#include <vector>
 
 #include "chunkserver/scrub/block_repairer.h"
 
@@ -13,9 +15,9 @@ class Verifier {
  public:
   struct Step {
     uint64_t next_offset = 0;
-    // Why the replicas were not identical, if so. A repair was then attempted.
-    Status finding;
-    bool is_repaired = false;
+    // For an operator: each range in which the replicas were not identical, at its offset in the
+    // volume, and the result of its repair.
+    std::vector<std::string> findings;
     uint64_t read_bytes = 0;  // An estimate, for each replica.
   };
 
@@ -35,6 +37,8 @@ class Verifier {
   // Compares the start of `range`.
   Task<Result<Step>> CompareRange(SnapshotSelector snapshot, ByteRange range,
                                   uint64_t max_read_bytes);
+  // Repairs the corrupt ranges of `digests`, and returns the findings.
+  Task<std::vector<std::string>> RepairDamage(const Digests& digests);
   Task<Result<Digests>> ComputeDigests(ByteRange range, uint64_t max_read_bytes);
   // Advances `offset` to the end of the chunk, or to the step that fails.
   Task<Status> ScrubOnce(uint64_t& offset);

@@ -5,10 +5,49 @@
 namespace cleat {
 namespace {
 
+constexpr Duration kProbeTimeout = 500ms;  // Well below kCollectionTimeout.
+constexpr Duration kProbePollInterval = 1ms;
+
+void UpdateReadiness(const Status& status, VolumeMonitor::Counters& counters) {
+  // A revoked credential can be replaced.
+  if (status.code() == StatusCode::kFenced || status.code() == StatusCode::kNotFound ||
+      status.code() == StatusCode::kPermissionDenied ||
+      (status.ok() && counters.readiness.code() == StatusCode::kPermissionDenied)) {
+    counters.readiness = status;
+  }
+}
+
+}  // namespace
+
+// Asks a chunk whether the handle still works, which an idle one does not otherwise learn.
+class VolumeMonitor::Probe {
+ public:
+  Probe(Volume& volume, Counters& counters) : volume_(volume), counters_(counters) {}
+
+  void StartIfIdle() {
+    if (!IsRunning()) task_ = Run();
+  }
+  bool IsRunning() const { return task_.IsRunning(); }
+
+ private:
+  Task<> Run() { UpdateReadiness((co_await volume_.FindLeadingRun({0, 1})).status(), counters_); }
+
+  Volume& volume_;
+  Counters& counters_;
+  Task<> task_;
+};
+
+namespace {
+
 class MeasuredVolume final : public Volume {
  public:
   MeasuredVolume(std::unique_ptr<Volume> volume, Clock& clock, VolumeMonitor::Counters& counters)
-      : volume_(std::move(volume)), clock_(clock), counters_(counters) {}
+      : volume_(std::move(volume)),
+        clock_(clock),
+        counters_(counters),
+        probe_(std::make_shared<VolumeMonitor::Probe>(*volume_, counters)) {}
+
+  std::weak_ptr<VolumeMonitor::Probe> GetProbe() const { return probe_; }
 
   VolumeId GetId() const override { return volume_->GetId(); }
   WriterEpoch GetWriterEpoch() const override { return volume_->GetWriterEpoch(); }
@@ -61,15 +100,14 @@ class MeasuredVolume final : public Volume {
     } else {
       ++counters_.failed_request_count;
     }
-    if (status.code() == StatusCode::kFenced || status.code() == StatusCode::kNotFound) {
-      counters_.readiness = status;
-    }
+    UpdateReadiness(status, counters_);
     co_return result;
   }
 
   std::unique_ptr<Volume> volume_;
   Clock& clock_;
   VolumeMonitor::Counters& counters_;
+  std::shared_ptr<VolumeMonitor::Probe> probe_;  // Destroyed before `volume_`.
 };
 
 }  // namespace
@@ -83,13 +121,35 @@ Status VolumeMonitor::Start(const std::string& address) {
   is_started_ = !address.empty();
   if (!is_started_) return {};
   return endpoint_.Start({address, /*is_required=*/true}, thread_,
-                         [this] { return MakeCompletedTask(TakeSnapshot()); });
+                         [this] { return ProbeAndTakeSnapshot(); });
 }
 
 std::unique_ptr<Volume> VolumeMonitor::Attach(std::unique_ptr<Volume> volume) {
   if (!is_started_) return volume;
-  thread_.GetRuntime().executor.Post([this] { counters_.readiness = {}; });
-  return std::make_unique<MeasuredVolume>(std::move(volume), thread_.GetRuntime().clock, counters_);
+  auto measured =
+      std::make_unique<MeasuredVolume>(std::move(volume), thread_.GetRuntime().clock, counters_);
+  thread_.GetRuntime().executor.Post([this, probe = measured->GetProbe()] {
+    counters_.readiness = {};
+    std::erase_if(probes_, [](const auto& earlier) { return earlier.expired(); });
+    probes_.push_back(probe);
+  });
+  return measured;
+}
+
+// The volumes may be closed meanwhile, so this polls their probes.
+Task<ProcessSnapshot> VolumeMonitor::ProbeAndTakeSnapshot() {
+  for (const std::weak_ptr<Probe>& probe : probes_) {
+    if (!probe.expired()) probe.lock()->StartIfIdle();
+  }
+  const auto is_running = [](const auto& probe) {
+    return !probe.expired() && probe.lock()->IsRunning();
+  };
+  Clock& clock = thread_.GetRuntime().clock;
+  const Instant deadline = clock.Now() + kProbeTimeout;
+  while (std::ranges::any_of(probes_, is_running) && clock.Now() < deadline) {
+    co_await Sleep(clock, kProbePollInterval);
+  }
+  co_return TakeSnapshot();
 }
 
 ProcessSnapshot VolumeMonitor::TakeSnapshot() const {

@@ -20,6 +20,8 @@ class VolumeMonitor {
     Status readiness{StatusCode::kUnavailable, "the volume is not open"};
   };
 
+  class Probe;
+
   // Adds --metrics-listen.
   static void AddOption(const Command& command, std::string& address);
 
@@ -33,11 +35,13 @@ class VolumeMonitor {
   std::unique_ptr<Volume> Attach(std::unique_ptr<Volume> volume);
 
  private:
+  Task<ProcessSnapshot> ProbeAndTakeSnapshot();
   ProcessSnapshot TakeSnapshot() const;
 
   IoThread& thread_;
   bool is_started_ = false;
   Counters counters_;
+  std::vector<std::weak_ptr<Probe>> probes_;  // Only the I/O thread uses them.
   MetricsEndpoint endpoint_;
 };
 

@@ -10,7 +10,7 @@ namespace cleat {
 
 enum class ChunkHealth : uint8_t {
   kHealthy,
-  kDegraded,     // Serving, with a member that is not in sync.
+  kDegraded,     // Serving, with a member that is not in sync or awaits a repair.
   kDamaged,      // Serving, with bytes that have no good copy.
   kUnavailable,  // No primary is serving.
   kQuorumLost,   // Fewer than two members still have their replicas.
@@ -93,7 +93,7 @@ struct ChunkState {
   std::array<uint64_t, kReplicaSlotCount> in_sync_boot_counts{};
   uint64_t allocated_bytes = 0;
   proto::PrimaryReport::Phase phase = proto::PrimaryReport::RECOVERING;
-  bool has_unrepairable_data = false;
+  proto::DamageLevel damage_level = proto::NO_DAMAGE;
   bool is_previous_epoch_released = false;
   bool is_granted_in_advance = false;  // L7. Until the first review of the stored grant.
   // By member index: the primaries that the writer has recently been unable to use.

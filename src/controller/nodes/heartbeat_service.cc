@@ -175,7 +175,11 @@ void ApplyPrimaryReport(ClusterState& state, const NodeState& node,
   chunk->phase = report.phase();
   if (report.phase() == proto::PrimaryReport::SERVING) {
     chunk->witness_wait.reset();
-    chunk->has_unrepairable_data = report.has_unrepairable_data();
+    const proto::DamageLevel level =
+        report.has_unrepairable_data() ? proto::UNREPAIRABLE_DAMAGE : report.damage_level();
+    // A new primary has not examined what its predecessor could not repair.
+    if (level != proto::UNEXAMINED_DAMAGE || chunk->damage_level != proto::UNREPAIRABLE_DAMAGE)
+      chunk->damage_level = level;
     state.SetAllocatedBytes(*chunk, std::min(report.allocated_bytes(), 2 * kChunkBytes));
     chunk->in_sync_boot_counts = {};
     for (const proto::InSyncReplica& replica : report.in_sync()) {

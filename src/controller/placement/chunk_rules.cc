@@ -184,7 +184,7 @@ bool CanCommunicate(const NodeState& first, const NodeState& second) {
 }
 
 bool IsOtherMemberCatchingUp(const ChunkState& chunk, const NodeState& node) {
-  if (chunk.GetPrimary() == nullptr || chunk.has_unrepairable_data ||
+  if (chunk.GetPrimary() == nullptr || chunk.damage_level >= proto::UNEXAMINED_DAMAGE ||
       chunk.nodes[kLearnerIndex] == &node ||
       CountMembers([&](uint8_t index) { return IsReplicaOnline(chunk, index); }) < kReplicaCount) {
     return false;
@@ -246,7 +246,8 @@ ChunkHealth ComputeHealth(const ChunkState& chunk) {
     return chunk.record.required_member_mask != 0 ? ChunkHealth::kUnverified
                                                   : ChunkHealth::kUnavailable;
   }
-  if (chunk.has_unrepairable_data) return ChunkHealth::kDamaged;
+  if (chunk.damage_level == proto::UNREPAIRABLE_DAMAGE) return ChunkHealth::kDamaged;
+  if (chunk.damage_level != proto::NO_DAMAGE) return ChunkHealth::kDegraded;
   // M5. After a crash of a node that is still marked as a copy, no writer is a witness.
   const size_t in_sync_count = CountMembers([&](uint8_t index) {
     return IsReplicaInSync(chunk, index) &&
@@ -338,7 +339,7 @@ bool MayMemberReturn(const ChunkState& chunk, uint8_t index) {
 }
 
 bool MustKeepMember(const ChunkState& chunk, uint8_t index) {
-  if (!chunk.has_unrepairable_data) return false;
+  if (chunk.damage_level < proto::UNEXAMINED_DAMAGE) return false;
   const NodeState& node = *chunk.nodes[index];
   // Only a member that is in sync is asked for its copy (V1).
   return MayMemberReturn(chunk, index) ||
@@ -377,7 +378,7 @@ bool AreOtherMembersReady(const ChunkState& chunk, uint8_t replaced_index) {
 }
 
 bool HasCurrentQuorum(const ChunkState& chunk) {
-  return ComputeHealth(chunk) <= ChunkHealth::kDegraded &&
+  return ComputeHealth(chunk) <= ChunkHealth::kDegraded && chunk.damage_level == proto::NO_DAMAGE &&
          CountMembers([&](uint8_t index) { return IsReplicaInSync(chunk, index); }) >= kQuorumSize;
 }
 

@@ -89,7 +89,7 @@ bool ReplicaBalancer::MoveReplica(ChunkState& chunk, NodeState& source) {
   if (!source.is_slow && chunk.record.replicas[index].IsCloned()) return false;
   // A slow node's own replica may lag.
   const bool is_movable = source.is_slow ? IsChunkUndisturbed(context_, chunk) &&
-                                               !chunk.has_unrepairable_data &&
+                                               chunk.damage_level == proto::NO_DAMAGE &&
                                                AreOtherMembersReady(chunk, index)
                                          : IsChunkMovable(context_, chunk);
   if (!is_movable ||

@@ -33,7 +33,8 @@ bool UpdateReportedHealth(ClusterState& state, ChunkState& chunk, Instant now) {
   } else if (chunk.handover_deadline == Instant::min() && is_handover) {
     chunk.handover_deadline = now + kHandoverReportTimeout;
   }
-  if (now < chunk.handover_deadline && health != ChunkHealth::kDamaged) {
+  if (now < chunk.handover_deadline && health != ChunkHealth::kDamaged &&
+      !(health == ChunkHealth::kDegraded && chunk.damage_level != proto::NO_DAMAGE)) {
     reported_health = std::min(health, std::max(chunk.health, PredictHealth(chunk)));
   }
   state.SetHealth(chunk, reported_health);

@@ -12,6 +12,7 @@
 #include "controller/restore/restored_replicas.h"
 #include "controller/revocation_service.h"
 #include "controller/volumes/writer_epochs.h"
+#include "rpc/cluster_summary.pb.h"
 
 namespace cleat {
 namespace {
@@ -102,6 +103,17 @@ proto::ClusterRecord ConvertCluster(proto::ClusterRecord cluster, uint64_t resto
   cluster.set_restore_token(token);
   cluster.set_needs_restore(false);
   return cluster;
+}
+
+// Keeps the summary of a forced recovery that the backup may lack.
+void AdoptRecoverySummary(const std::string& bytes, uint64_t backup_version,
+                          proto::ClusterRecord& cluster) {
+  proto::ClusterSummary summary;
+  if (bytes.size() <= kMaxTransactionBytes / 4 && summary.ParseFromString(bytes) &&
+      summary.cluster_id() == cluster.cluster_id() &&
+      std::max(summary.version(), summary.forced_recovery_version()) > backup_version) {
+    cluster.set_recovery_summary(bytes);
+  }
 }
 
 // Returns BackupPage::deficiency.
@@ -223,8 +235,8 @@ Task<Result<Empty>> BackupService::Restore(proto::RestoreRequest request) {
   if (!request.is_last_page()) co_return Empty{};
 
   is_restoring_ = true;
-  const Status status = co_await ReplaceMetadata(std::exchange(upload_, {}).entries,
-                                                 request.node_names(), token, unix_time_seconds);
+  const Status status =
+      co_await ReplaceMetadata(std::exchange(upload_, {}).entries, request, unix_time_seconds);
   is_restoring_ = status.ok();
   CLEAT_CO_RETURN_IF_ERROR(status);
   ending_ = EndLeadership();
@@ -263,8 +275,10 @@ Task<Result<uint64_t>> BackupService::LoadBackup(const MetadataSnapshot& entries
   co_return version;
 }
 
-Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries, NodeNames node_names,
-                                            uint64_t token, uint64_t unix_time_seconds) {
+Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries,
+                                            const proto::RestoreRequest& request,
+                                            uint64_t unix_time_seconds) {
+  const NodeNames& node_names = request.node_names();
   ClusterState backup;
   entries.erase(std::string(kLeaderKey));
   const Result<uint64_t> loaded_version = co_await LoadBackup(entries, backup);
@@ -319,7 +333,9 @@ Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries, NodeNames 
     if (transactions.GetWaitingCount() >= kMaxWaitingWrites) co_await transactions.WaitForCommit();
   }
   while (!transactions.IsIdle()) co_await transactions.WaitForCommit();
-  proto::ClusterRecord cluster = ConvertCluster(backup.cluster.record, restore_version, token);
+  proto::ClusterRecord cluster =
+      ConvertCluster(backup.cluster.record, restore_version, request.request_token());
+  AdoptRecoverySummary(request.recovery_summary(), backup_version, cluster);
   // A backup from during a verification knows no more of the disks than the one before it.
   if (phase != RestorePhase::kVerifying) cluster.set_backup_version(backup_version);
   if (marker.cluster_id() == cluster.cluster_id()) {

@@ -30,7 +30,7 @@ class BackupService {
   Status AddPage(proto::RestoreRequest& request);
   // Returns the highest version in the backup.
   Task<Result<uint64_t>> LoadBackup(const MetadataSnapshot& entries, ClusterState& backup);
-  Task<Status> ReplaceMetadata(MetadataSnapshot entries, NodeNames node_names, uint64_t token,
+  Task<Status> ReplaceMetadata(MetadataSnapshot entries, const proto::RestoreRequest& request,
                                uint64_t unix_time_seconds);
   Task<> WriteEntry(std::string key, Revision expected_revision, std::string value,
                     std::vector<DeleteRange> deletions = {});

@@ -12,6 +12,7 @@
 #include "controller/snapshots/snapshot_records.h"
 #include "controller/volumes/volume_service.h"
 #include "controller/volumes/witness_service.h"
+#include "rpc/cluster_summary.pb.h"
 
 namespace cleat {
 namespace {
@@ -357,7 +358,17 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
       CLEAT_RETURN_IF_ERROR(
           limit_snapshots(chunk, {&source.replica_id, source.node == nullptr ? 0U : 1U}));
     }
-    if (source.blocking_node != nullptr) SetRefusal(*source.blocking_node, source.obstacle, entry);
+    entry.set_may_tear_writes(source.has_unfinished_copy);
+    entry.set_is_source_empty(source.is_empty);
+    if (source.blocking_node != nullptr) {
+      SetRefusal(*source.blocking_node, source.obstacle, entry);
+    } else if (source.has_unfinished_copy && !request.accepts_torn_writes()) {
+      entry.set_refusal(fmt::format(
+          "node {0} was copying blocks of chunk {1}, so it may have only a part of some writes; "
+          "bring back a lost disk, or pass --discard-replicas-on {0} if another node has an older "
+          "complete replica, or else --accept-torn-writes",
+          entry.source(), entry.index()));
+    }
     if (!accepted.contains(entry.index())) continue;
     if (!entry.refusal().empty()) return Status(StatusCode::kConflict, "{}", entry.refusal());
     CLEAT_ASSIGN_OR_RETURN(const Copyset copyset, CheckRecovery(context, chunk, source));
@@ -381,6 +392,18 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
   FenceOtherChunks(context, volume, recoveries);
   for (const auto& [index, recovery] : recoveries) RecoverChunk(context, recovery);
   return plan;
+}
+
+// An administrator's file outlives a deliberate rollback of the cluster, so it deletes no volume.
+std::string EncodeRecoverySummary(ClusterState& state) {
+  proto::ClusterSummary summary;
+  CLEAT_CHECK(summary.ParseFromString(EncodeSummary(state)));
+  summary.set_next_volume_id(1);
+  auto& volumes = *summary.mutable_volumes();
+  const auto removed = std::ranges::remove_if(
+      volumes, [](const proto::VolumeSize& volume) { return volume.lost_snapshot_ids().empty(); });
+  volumes.erase(removed.begin(), removed.end());
+  return summary.SerializeAsString();
 }
 
 }  // namespace
@@ -431,6 +454,7 @@ Task<Result<proto::ForcedRecoveryPlan>> ForceRecovery(LeaderContext& context,
        volume = context.state.FindVolume(id)) {
     co_await context.transactions.WaitForCommit();
   }
+  if (plan.ok()) plan->set_cluster_summary(EncodeRecoverySummary(context.state));
   co_return plan;
 }
 

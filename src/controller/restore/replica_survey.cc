@@ -79,7 +79,8 @@ Task<> ReplicaSurvey::QueryNode(NodeState& node, proto::ReplicaLogsRequest reque
            replica.checkpoint_snapshot_id(),
            replica.prefix_snapshot_id(),
            replica.has_described_snapshot_id() ? std::optional(replica.described_snapshot_id())
-                                               : std::nullopt});
+                                               : std::nullopt,
+           replica.has_unfinished_copy()});
     }
     snapshots_.Merge(
         SnapshotTable::Decode(response->body.snapshot_table()).value_or(SnapshotTable()));
@@ -181,7 +182,7 @@ Result<RecoverySource> ReplicaSurvey::SelectSource(
     return std::tuple(
         source.is_damaged,
         std::ranges::count_if(replicas, [&](auto& other) { return is_blocking(source, other); }),
-        source.floor_seq != 0,
+        source.floor_seq != 0 || source.has_unfinished_copy,
         std::ranges::count_if(
             replicas,
             [&](auto& other) { return !CoversLog(source.log, other.log, source.floor_seq); }),
@@ -195,7 +196,9 @@ Result<RecoverySource> ReplicaSurvey::SelectSource(
   }
   if (best.id != survivor_id) CLEAT_COVER("forced_recovery_found_later_replica");
 
-  RecoverySource source{best.node, best.id, nullptr, {}};
+  RecoverySource source{best.node, best.id, nullptr, {}, best.has_unfinished_copy};
+  source.is_empty = std::ranges::count(replicas, best.id, &AttachedReplica::id) > 0 &&
+                    !best.has_unfinished_copy && CoversLog({}, best.log);
   // It must be started first.
   if (best.node != nullptr && !best.node->HasRunningShards()) return source;
   for (const AttachedReplica& other : replicas) {

@@ -19,6 +19,8 @@ struct RecoverySource {
   ReplicaId replica_id;
   const NodeState* blocking_node = nullptr;  // If not null, it may have records that this lacks.
   std::string obstacle;                      // Why `blocking_node` is not the source.
+  bool has_unfinished_copy = false;
+  bool is_empty = false;
 };
 
 // The logs of the replicas that attached disks hold, members or not: a learner, a former member, or
@@ -54,6 +56,7 @@ class ReplicaSurvey {
     SnapshotId checkpoint_snapshot_id = 0;
     SnapshotId prefix_snapshot_id = 0;
     std::optional<SnapshotId> described_snapshot_id;
+    bool has_unfinished_copy = false;
   };
 
   struct SurveyedChunk {

@@ -28,6 +28,10 @@ class RestoreVerifier {
   // `bytes` is a proto::ClusterSummary that a node or this controller has kept, and may be empty.
   // `disk_version` is the node's DiskIdentity::replacement_version.
   void AddSummary(std::string_view bytes, uint64_t disk_version = 0);
+  // Whether a reported node or volume that the backup lacks has no record yet.
+  bool IsAddingRecords() const {
+    return volumes_.IsBusy() || !context_.state.unlisted_node_names.empty();
+  }
   // Stores what the summaries add to the metadata. Call periodically.
   void Tick();
   // Adds `replica` to the node's session, and its last record to the evidence.

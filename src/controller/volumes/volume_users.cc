@@ -29,8 +29,22 @@ void VolumeUsers::Record(VolumeId volume, const proto::VolumeUser& user, const P
   }
   User& entry = users_[{volume.value, user.handle_id()}];
   entry.reported_at = now;
+  if (user.credential_expiration_seconds() > 0) {
+    using Time = std::chrono::sys_seconds;
+    entry.expiration = {Time(1s * user.credential_expiration_seconds()),
+                        Time(1s * std::max<int64_t>(user.authority_expiration_seconds(), 0))};
+  }
   entry.is_supported = user.supports_snapshots();
   if (entry.description.empty()) entry.description = DescribeUser(user, peer);
+}
+
+std::vector<std::pair<VolumeId, ChainExpiration>> VolumeUsers::ListExpirations(Instant now) const {
+  std::vector<std::pair<VolumeId, ChainExpiration>> expirations;
+  for (const auto& [key, user] : users_) {
+    if (user.expiration && now - user.reported_at < kExpiry)
+      expirations.emplace_back(VolumeId{key.first}, *user.expiration);
+  }
+  return expirations;
 }
 
 std::vector<std::string> VolumeUsers::List(VolumeId volume, Instant now) const {

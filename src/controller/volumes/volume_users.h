@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "io/tls/certificate_expiration.h"
 #include "rpc/routing_methods.h"
 
 namespace cleat {
@@ -28,11 +29,14 @@ class VolumeUsers {
   // Returns a warning about the handles of release 0.2.0 that opened before the controllers were
   // upgraded, or an empty string.
   std::string DescribeUnsupportedUsers(Instant now) const;
+  // Returns the expirations of the credentials that the users have reported.
+  std::vector<std::pair<VolumeId, ChainExpiration>> ListExpirations(Instant now) const;
 
  private:
   struct User {
     std::string description;
     Instant reported_at;
+    std::optional<ChainExpiration> expiration;
     bool is_supported = false;
   };
 

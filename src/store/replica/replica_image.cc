@@ -122,7 +122,10 @@ Status ReplicaImage::FinishUpdate(ImageUpdate& update, const Status& status,
                                   std::span<const ByteRange> written) {
   ReplicaMetadata& next = metadata_.GetNext();
   CLEAT_CHECK(is_locked_ && next.is_updating_image);
-  damage_.ReplaceDamage(status.ok() ? written : written.first(0), update.GetDamage().GetRanges());
+  // Y5. A snapshot may keep the damaged block, so only a digest of every layer clears it then.
+  const bool clears_damage =
+      status.ok() && std::ranges::all_of(next.layers.frozen, &Layer::IsDeleted);
+  damage_.ReplaceDamage(clears_damage ? written : written.first(0), update.GetDamage().GetRanges());
   if (!update.HasReadError()) update_errors_ = {};
   if (status.ok()) {
     next.image = GetBlocks().GetSummary();

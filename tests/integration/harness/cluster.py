@@ -122,7 +122,8 @@ class Cluster:
                           f"a primary for chunk {chunk_index} of {volume}")
 
     def wait_until_healthy(self) -> None:
-        wait_until(lambda: self.run("status", "--check", check=False).returncode == 0,
+        """Wait for healthy chunks. A controller or an etcd member may be down."""
+        wait_until(lambda: '"healthy": true' in self.run("status", "--json", check=False).stdout,
                    "a healthy cluster")
 
     def format_log_tails(self) -> str:

@@ -91,7 +91,14 @@ def test_forced_recovery_from_partial_replica_tears_write():
     cluster.set_node_option(lagging, "copy_rate", "512MiB")
     cluster.try_start_nodes(CHUNKSERVERS)
     assert poll_until(lambda: "force-recover" in cluster.get_status_text())
-    log_step(get_output(cluster.run("volume", "force-recover", "db", "--accept-data-loss")))
+    command = ["volume", "force-recover", "db", "--accept-data-loss"]
+    recovery = cluster.run(*command, check=False)
+    log_step(get_output(recovery))
+    if "--accept-torn-writes" in recovery.stderr and not IS_CONTROL:
+        assert recovery.returncode == 1 and "force-recover" in cluster.get_status_text()
+        cluster.run(*command, "--accept-torn-writes")
+        cluster.wait_until_healthy()
+        return
     cluster.wait_until_healthy()
     reader, new_byte_counts = Volume(), []
     for index in range(write_count):

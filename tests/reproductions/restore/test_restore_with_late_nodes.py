@@ -195,12 +195,14 @@ def restart_controllers(cluster, loses_state):
     cluster.try_start_nodes(cluster.list_names("controller"))
 
 
-@pytest.mark.parametrize("variant", ["witness", "restarted", "no-witness", "no-evidence"])
+@pytest.mark.parametrize("variant", ["witness", "restarted", "no-witness", "no-evidence",
+                                     "no-record"])
 def test_restore_serves_history_before_forced_recovery(variant):
     """K8: after the backup, a forced recovery replaces two members. The survivor is rolled back,
     and only the three old members run for the restore. In the later variants, the controllers
-    restart too; in the last two, without their state. Only with `no-witness` does the operator list
-    the new members. Control: the new members run too."""
+    restart too; in the last three, without their state. Only with `no-witness` does the operator
+    list the new members. With `no-record`, the administrator's record of the recovery is lost too.
+    Control: the new members run too."""
     cluster = start_cluster("--lease-duration", "5s")
     cluster.create_volume()
     write_and_close({0: "old"})
@@ -220,6 +222,9 @@ def test_restore_serves_history_before_forced_recovery(variant):
     replace_etcd(cluster)
     if variant != "witness":
         restart_controllers(cluster, loses_state=variant != "restarted")
+    if variant in ("no-witness", "no-record"):
+        (record_path,) = cluster.directory.rglob("*.recovery")
+        record_path.unlink()
     restore_metadata(cluster, backup_path,
                      node_names=[*CHUNKSERVERS, *(new_names if variant == "no-witness" else [])])
     cluster.try_start_nodes([survivor, *lost_names, *(new_names if IS_CONTROL else [])])

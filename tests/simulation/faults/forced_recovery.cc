@@ -270,6 +270,7 @@ Task<> ForceRecoveries(FaultContext& context) {
       if (!chunk.second_source().empty()) continue;  // See AbandonLostMembers.
       request.add_chunk_indexes(chunk.index());
       context.recovery_sources.insert(chunk.source());
+      if (chunk.may_tear_writes()) request.set_accepts_torn_writes(true);
       if (!chunk.blocking_node().empty()) discarded_nodes.insert(chunk.blocking_node());
     }
     if (request.chunk_indexes().empty()) continue;

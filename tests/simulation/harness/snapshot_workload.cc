@@ -95,7 +95,10 @@ Task<Status> SnapshotWorkload::ReadAndCheck(SnapshotId id) {
   }
   SnapshotId base_id = 0;
   for (const auto& [other_id, other] : snapshots_) {
-    if (other_id < id && !other.regions.empty() && random_.DrawBool()) base_id = other_id;
+    if (other_id < id && !other.regions.empty() && random_.DrawBool() &&
+        !volume_.accepted_snapshot_losses.contains(other_id)) {
+      base_id = other_id;
+    }
   }
   co_return co_await CheckChanges(*handle, base_id);
 }

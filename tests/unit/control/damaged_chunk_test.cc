@@ -92,6 +92,19 @@ TEST_F(DamagedChunkTest, FullMemberWithTheLastGoodCopyIsNotReplaced) {
   EXPECT_TRUE(WaitUntilHealthy());
 }
 
+// K686.
+TEST_F(DamagedChunkTest, UnreadableReplicaIsNoLossOfData) {
+  StartWithVolume(3, 3);
+  WriteAndCheckpointBlock();
+  GetPrimary().machine->GetDrive().GetOptions().read_error_probability = 1;
+  ASSERT_EQ(ReadByte(0), StatusCode::kOk);
+  for (int second = 0; second < 40; ++second) {
+    simulation_.RunFor(1s);
+    ASSERT_EQ(GetClusterStatus().damaged_chunk_count(), 0) << GetStatusText();
+  }
+  EXPECT_EQ(GetClusterStatus().degraded_chunk_count(), 1);
+}
+
 // K684. The parameter is whether a read finds the damage before the rebuild does.
 class AbsentGoodCopyTest : public DamagedChunkTest, public testing::WithParamInterface<bool> {};
 

@@ -180,6 +180,22 @@ TEST_F(RecoveryLossTest, BackupFromDuringARecoveryKeepsLaterSnapshots) {
   EXPECT_THAT(ReadSnapshots(), ElementsAre("mon", "tue"));
 }
 
+// K688.
+TEST_F(RecoveryLossTest, StatusIsUnhealthyUntilEveryNodeHasReported) {
+  StartCluster(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  ASSERT_TRUE(CreateVolume("v", 1).ok());
+  simulation_.RunFor(5s);
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  simulation_.RunFor(30s);
+  EXPECT_FALSE(GetClusterStatus().healthy());
+  for (TestNode& node : nodes_) StartNode(node);
+  ASSERT_TRUE(WaitUntilHealthy());
+  EXPECT_EQ(GetClusterStatus().volume_count(), 1);
+}
+
 // K683.
 TEST_F(RecoveryLossTest, RecoveryEndsOnlyEarlierReaders) {
   StartWithVolume(3, 3);

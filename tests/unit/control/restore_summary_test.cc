@@ -331,6 +331,9 @@ class WitnessedForkRestoreTest : public SummaryRestoreTest {
     ForkHistory();
     ASSERT_TRUE(WaitUntilHealthy());
     simulation_.RunFor(2s);
+    proto::ForceRecoveryRequest listing;
+    listing.set_name("v");
+    recovery_summary_ = Call(kForceRecovery, listing)->cluster_summary();
     for (TestNode& node : nodes_) node.machine->LosePower();
     nodes_[2].ReplaceDisk(snapshot);
   }
@@ -359,7 +362,16 @@ class WitnessedForkRestoreTest : public SummaryRestoreTest {
   }
 
   proto::RestoreRequest backup_;
+  std::string recovery_summary_;  // What the command saves.
 };
+
+TEST_F(WitnessedForkRestoreTest, AdministratorsSummaryRevealsIt) {
+  StartWithVolume(3, 3);
+  ForkAndRollBack();
+  LoseEtcd();
+  backup_.set_recovery_summary(recovery_summary_);
+  ExpectChunkToWaitForTheNewMembers();
+}
 
 TEST_F(WitnessedForkRestoreTest, AnyOtherNodeRevealsIt) {
   StartWithVolume(3, 3);
