@@ -11,7 +11,7 @@ from testbed.conditions import wait_for_empty_logs
 from testbed.disks import format_medium, mount_loop_device
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.store_files import TABLE_SIZE, find_pattern, read_file_range, write_file_range
-from testbed.units import BLOCK_SIZE, CHUNK_SIZE, MIB, PAGE_SIZE
+from testbed.units import BLOCK_SIZE, CHUNK_SIZE, KIB, MIB, PAGE_SIZE
 
 NODE = "chunkserver-1"
 # The first summary slot follows the table, both slots of each block, and the guard block.
@@ -38,8 +38,8 @@ def read_labels(paths):
 
 
 def test_damaged_summary_hides_intact_blocks():
-    """K685: eight bytes of the summary of a snapshot's layer are damaged, and every block is
-    intact. Control: the log is missing too."""
+    """K685: eight bytes of both copies of the summary of a snapshot's layer are damaged, and every
+    block is intact. Control: the log is missing too."""
     cluster = start_cluster("--controllers", "1")
     write_and_close({0: "before"}, cluster.create_volume())
     cluster.run("snapshot", "create", "db", "nightly")
@@ -47,7 +47,8 @@ def test_damaged_summary_hides_intact_blocks():
     data_directory = stop_when_checkpointed(cluster)
     (layer_path,) = [path for path in data_directory.glob("*.image")
                      if find_pattern(path, make_page("before")[:BLOCK_SIZE]) is not None]
-    write_file_range(layer_path, SUMMARY_OFFSET + 8, b"corrupt!")
+    for slot_index in range(2):
+        write_file_range(layer_path, SUMMARY_OFFSET + slot_index * 64 * KIB + 8, b"corrupt!")
     if IS_CONTROL:
         (data_directory / "shard-0.log").unlink()
     entries = export_replicas(cluster, cluster.root / "export")
