@@ -61,6 +61,20 @@ class OfflineDrive {
   std::unique_ptr<Store> store_;
 };
 
+void RecordSurvivor(Cluster& cluster, CheckedVolume& volume, const ChunkRecord& record, Node& node,
+                    const SurvivorContents& contents) {
+  const size_t lost_count = volume.history.RecordForcedRecovery(
+      record.chunk.index, record.initial_writer_epoch, contents);
+  spdlog::info("chunk {}: the survivor {} lacks {} acknowledged writes", record.chunk,
+               node.GetName(), lost_count);
+  if (lost_count > 0) CLEAT_COVER("forced_recovery_lost_writes");
+  if (lost_count > 0 && !volume.may_lose_writes) {
+    cluster.GetVerdict().ReportViolation("the in-sync survivor {} lacks {} writes to chunk {}",
+                                         node.GetName(), lost_count, record.chunk);
+  }
+  ++volume.writer_count;  // The recovery fences like a writer.
+}
+
 void AuditSurvivor(Cluster& cluster, CheckedVolume& volume, const ChunkRecord& record, Node& node) {
   OfflineDrive drive(cluster.GetOptions(), node);
   const auto opened = drive.OpenReplica(record.chunk);
@@ -82,16 +96,8 @@ void AuditSurvivor(Cluster& cluster, CheckedVolume& volume, const ChunkRecord& r
   // An empty replica's table has a writer epoch, but stands for no write.
   if (state.checkpoint_seq > 0) contents.checkpointed_writes = drive.ReadCheckpointTable(replica);
 
-  const size_t lost_count = volume.history.RecordForcedRecovery(
-      record.chunk.index, record.initial_writer_epoch, contents);
-  spdlog::info("chunk {}: the survivor {} lacks {} acknowledged writes", record.chunk,
-               node.GetName(), lost_count);
-  if (lost_count > 0) CLEAT_COVER("forced_recovery_lost_writes");
-  if (lost_count > 0 && !volume.may_lose_writes) {
-    cluster.GetVerdict().ReportViolation("the in-sync survivor {} lacks {} writes to chunk {}",
-                                         node.GetName(), lost_count, record.chunk);
-  }
-  ++volume.writer_count;  // The recovery fences like a writer.
+  // CloneWorkload checks the contents of the other volumes.
+  if (record.chunk.volume == volume.id) RecordSurvivor(cluster, volume, record, node, contents);
   cluster.GetMonitor().ObserveForcedRecovery(record.chunk, record.epoch);
   cluster.GetReplicaMonitor().ObserveForcedRecovery(
       record.chunk, record.epoch, contents.has_copied_blocks ? last_seq : state.contiguous_seq);
@@ -165,7 +171,7 @@ void AuditDurability(Cluster& cluster, const CheckedVolume& volume, const Node* 
 
 void AuditForcedRecoveries(Cluster& cluster, CheckedVolume& volume) {
   cluster.SetForcedRecoveryObserver([&cluster, &volume](const ChunkRecord& record, Node& survivor) {
-    if (record.chunk.volume == volume.id) AuditSurvivor(cluster, volume, record, survivor);
+    AuditSurvivor(cluster, volume, record, survivor);
   });
   cluster.SetRecreationObserver([&cluster, &volume](const ChunkRecord& record) {
     if (record.chunk.volume == volume.id) AuditRecreation(cluster, volume, record);

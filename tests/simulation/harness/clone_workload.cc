@@ -40,6 +40,42 @@ Task<> CloneWorkload::RunOperations() {
   }
 }
 
+Task<> CloneWorkload::ForceRecoveries() {
+  for (;;) {
+    co_await cluster_.GetSimulation().Sleep(300ms);
+    const auto list = co_await cluster_.GetAdministrator().Call(kListVolumes, {});
+    if (!list.ok()) continue;
+    for (const proto::VolumeSummary& volume : list->volumes()) {
+      if (volume.volume_id() != volume_.id.value)
+        std::ignore = co_await ForceRecovery(volume.name());
+    }
+  }
+}
+
+Task<Status> CloneWorkload::ForceRecovery(std::string name) {
+  Administrator& administrator = cluster_.GetAdministrator();
+  proto::ForceRecoveryRequest request;
+  request.set_name(name);
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto plan, co_await administrator.Call(kForceRecovery, request));
+  if (plan.chunks().empty()) co_return Status();
+  request.set_volume_id(plan.volume_id());
+  *request.mutable_accepted_snapshot_ids() = plan.lost_snapshot_ids();
+  for (const auto& chunk : plan.chunks()) {
+    request.add_chunk_indexes(chunk.index());
+    if (!chunk.blocking_node().empty()) request.add_discarded_nodes(chunk.blocking_node());
+    if (!chunk.source().empty() && !chunk.may_tear_writes()) continue;
+    // The operator deletes a clone that the plan shows to be lost.
+    proto::DeleteVolumeRequest deletion;
+    deletion.set_name(name);
+    deletion.set_force(true);
+    clones_.remove_if([&](const Clone& clone) { return clone.id.value == plan.volume_id(); });
+    co_return (co_await administrator.Call(kDeleteVolume, deletion)).status();
+  }
+  CLEAT_CO_RETURN_IF_ERROR(co_await administrator.Call(kForceRecovery, request));
+  CLEAT_COVER("operator_recovered_clone");
+  co_return Status();
+}
+
 // SeedRun follows the advice to delete a volume with such a name.
 std::string CloneWorkload::DrawName() { return fmt::format("temporary-{:x}", random_.DrawBits()); }
 

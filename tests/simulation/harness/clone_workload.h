@@ -24,6 +24,10 @@ class CloneWorkload {
   Task<> RunOperations();
   void Stop() { is_stopped_ = true; }
 
+  // As an operator, forces the recovery of each clone that lists one. Call after Stop: every member
+  // then has all writes, so a source with complete data must lose none. Never completes.
+  Task<> ForceRecoveries();
+
   // SnapshotWorkload has checked the snapshot.
   Task<Result<Clone*>> CloneSnapshot(SnapshotId id);
   // Through a snapshot of `source`, which is named as the result.
@@ -37,6 +41,7 @@ class CloneWorkload {
 
  private:
   std::string DrawName();
+  Task<Status> ForceRecovery(std::string name);
   Task<Result<Clone*>> CreateClone(std::string volume_name, std::string snapshot_name,
                                    std::string name, std::vector<std::string> regions);
   ByteRange GetRegionRange(const Clone& clone, size_t index) const;

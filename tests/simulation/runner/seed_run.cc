@@ -33,6 +33,7 @@ class SeedRun {
   ~SeedRun() {
     growth_ = {};
     clone_operations_ = {};
+    clone_recoveries_ = {};
     clones_.reset();
     snapshot_operations_ = {};
     forced_recoveries_ = {};
@@ -106,6 +107,7 @@ class SeedRun {
   Status CheckClones(bool has_restored) {
     CLEAT_RETURN_IF_ERROR(WaitForTask(clone_operations_, "the last operation"));
     CLEAT_RETURN_IF_ERROR(WaitUntilHealthy());
+    clone_recoveries_ = {};
     return cluster_.RunTask(clones_->CheckAllClones(has_restored));
   }
 
@@ -136,7 +138,7 @@ class SeedRun {
       });
       faults_->snapshots = &*snapshots_;
     }
-    if (plan_.makes_clones && !plan_.forces_recovery) {
+    if (plan_.makes_clones) {
       clone_operations_ = clones_.emplace(cluster_, *volume_, *snapshots_).RunOperations();
     }
     if (plan_.has_unlimited_damage) faults_->damage_limit = DamageLimit::kAllNodes;
@@ -144,8 +146,20 @@ class SeedRun {
     return random_.DrawBool(0.1) ? Status() : WaitUntilHealthy();
   }
 
+  // The clones stop changing, so that even a survivor that lags has their exact contents.
+  Status PrepareClonesForRecovery() {
+    std::ignore = RunFor(5s);
+    clones_->Stop();
+    CLEAT_RETURN_IF_ERROR(WaitForTask(clone_operations_, "the last operation on a clone"));
+    CLEAT_RETURN_IF_ERROR(WaitUntilHealthy());
+    std::ignore = RunFor(1s);
+    clone_recoveries_ = clones_->ForceRecoveries();
+    return {};
+  }
+
   Status BeginForcedRecovery() {
     CLEAT_RETURN_IF_ERROR(WaitUntilHealthy());
+    if (clones_) CLEAT_RETURN_IF_ERROR(PrepareClonesForRecovery());
     faults_->damage_limit = DamageLimit::kNoNode;
     AuditForcedRecoveries(cluster_, *volume_);
     const Task<> loss = LoseTwoNodes(*faults_);
@@ -544,6 +558,7 @@ class SeedRun {
   std::optional<SnapshotWorkload> snapshots_;
   Task<> snapshot_operations_;
   std::optional<CloneWorkload> clones_;
+  Task<> clone_recoveries_;
   Task<> clone_operations_;
   Task<> growth_;
   Task<> forced_recoveries_;
