@@ -53,7 +53,7 @@ Status RunSnapshotList(const GlobalOptions& global, const SnapshotOptions& optio
                     time == 0 ? "unknown" : fmt::format("{:%F %T} UTC", fmt::gmtime(time))});
   }
   PrintReport(global, report, rows);
-  return {};
+  return CheckListIsComplete(list, options.volume_name);
 }
 
 Status RunSnapshotDelete(const GlobalOptions& global, const SnapshotOptions& options) {

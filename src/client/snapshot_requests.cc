@@ -6,6 +6,8 @@ namespace cleat {
 namespace {
 
 constexpr Duration kPendingSnapshotPollInterval = 20ms;
+// A new leader has heard from every chunk that serves by then.
+constexpr Duration kSurveyTimeout = 5s;
 
 // Waits for the snapshots that are pending at first: all, or only the one named `awaited_name`.
 Task<Result<proto::SnapshotList>> FetchSettledList(ControllerClient& controllers,
@@ -54,7 +56,24 @@ Task<Result<proto::Snapshot>> CreateSnapshot(ControllerClient& controllers, std:
 
 Task<Result<proto::SnapshotList>> ListSnapshots(ControllerClient& controllers,
                                                 std::string volume_name, Duration timeout) {
-  return FetchSettledList(controllers, std::move(volume_name), /*awaited_name=*/"", timeout);
+  Clock& clock = controllers.GetClock();
+  const Instant start_time = clock.Now();
+  for (;;) {
+    // The leader waits before it returns an incomplete list.
+    auto list = co_await FetchSettledList(controllers, volume_name, /*awaited_name=*/"",
+                                          timeout - (clock.Now() - start_time));
+    if (!list.ok() || !list->is_incomplete() ||
+        clock.Now() >= start_time + std::min(timeout / 2, kSurveyTimeout)) {
+      co_return list;
+    }
+  }
+}
+
+Status CheckListIsComplete(const proto::SnapshotList& list, std::string_view volume_name) {
+  if (!list.is_incomplete()) return {};
+  return {StatusCode::kUnavailable,
+          "not all chunks of restored volume {} have reported their snapshots; see `cleat status`",
+          volume_name};
 }
 
 Task<Status> DeleteSnapshot(ControllerClient& controllers, std::string volume_name,
@@ -64,6 +83,7 @@ Task<Status> DeleteSnapshot(ControllerClient& controllers, std::string volume_na
                             co_await FetchSettledList(controllers, volume_name, name, timeout / 2));
   const auto snapshot = std::ranges::find(list.snapshots(), name, &proto::Snapshot::name);
   if (snapshot == list.snapshots().end()) {
+    CLEAT_CO_RETURN_IF_ERROR(CheckListIsComplete(list, volume_name));
     co_return Status(StatusCode::kNotFound, "snapshot {}@{} does not exist", volume_name, name);
   }
   proto::DeleteSnapshotRequest request;

@@ -17,6 +17,8 @@ Task<Result<proto::Snapshot>> CreateSnapshot(ControllerClient& controllers, std:
 // Waits until each snapshot that is pending at the call is complete or cancelled.
 Task<Result<proto::SnapshotList>> ListSnapshots(ControllerClient& controllers,
                                                 std::string volume_name, Duration timeout);
+// Fails with kUnavailable if `list` may be that of a restored backup.
+Status CheckListIsComplete(const proto::SnapshotList& list, std::string_view volume_name);
 // Fails with kNotFound if the snapshot does not exist.
 Task<Status> DeleteSnapshot(ControllerClient& controllers, std::string volume_name,
                             std::string name, Duration timeout);

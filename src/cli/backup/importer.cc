@@ -130,12 +130,7 @@ Result<proto::SnapshotList> Importer::FetchSnapshots() {
     return Status(StatusCode::kUnsupportedVersion,
                   "an import needs controllers of release 0.4.0 or later");
   }
-  if (list.is_incomplete()) {
-    return Status(StatusCode::kUnavailable,
-                  "not all chunks of restored volume {} have reported their snapshots; see `cleat "
-                  "status`",
-                  session_.GetVolumeName());
-  }
+  CLEAT_RETURN_IF_ERROR(CheckListIsComplete(list, session_.GetVolumeName()));
   return list;
 }
 

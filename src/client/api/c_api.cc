@@ -153,6 +153,7 @@ Status CopySnapshotList(cleat_client* client, const char* volume_name, Duration 
         return ListSnapshots(controllers, volume_name, timeout);
       });
   CLEAT_RETURN_IF_ERROR(list.status());
+  CLEAT_RETURN_IF_ERROR(CheckListIsComplete(*list, volume_name));
   for (const proto::Snapshot& snapshot : list->snapshots()) {
     if (const size_t index = (*count)++; index < capacity) {
       cleat_snapshot_info& info = snapshots[index];

@@ -118,11 +118,12 @@ Task<Result<proto::Snapshot>> SnapshotService::CreateSnapshot(proto::CreateSnaps
 Task<Result<proto::SnapshotList>> SnapshotService::ListSnapshots(
     proto::ListSnapshotsRequest request, PeerIdentity peer) {
   CLEAT_CO_RETURN_IF_ERROR(FindPermittedVolume(context_.state, request.volume_name(), peer));
-  std::ignore = co_await WaitForRestoredSnapshots(request.volume_name());
+  const Status survey = co_await WaitForRestoredSnapshots(request.volume_name());
   CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* volume,
                             FindPermittedVolume(context_.state, request.volume_name(), peer));
   proto::SnapshotList list;
   list.set_volume_id(volume->GetId().value);
+  list.set_is_incomplete(!survey.ok());
   list.set_writer_epoch(volume->record.writer_epoch());
   list.set_reserve_bytes(FindMinReserveBytes(*volume));
   list.set_is_awaiting_import(IsAwaitingImport(volume->record));
