@@ -1,9 +1,11 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "cli/admin_session.h"
 #include "cli/bench/benchmark.h"
 #include "cli/bench/report.h"
 #include "cli/command.h"
+#include "rpc/admin_methods.h"
 
 namespace cleat::bench {
 namespace {
@@ -35,6 +37,13 @@ void AddOverride(Command command, BenchArguments& arguments, const std::string& 
   });
 }
 
+Result<bool> HasHadWriter(const GlobalOptions& global, const std::string& volume_name) {
+  proto::GetVolumeRequest request;
+  request.set_name(volume_name);
+  CLEAT_ASSIGN_OR_RETURN(const proto::VolumeInfo info, CallController(global, kGetVolume, request));
+  return info.volume().writer_epoch() != 0;
+}
+
 Status RunBench(const GlobalOptions& global, BenchArguments& arguments) {
   CLEAT_ASSIGN_OR_RETURN(const std::string text, LoadWorkloadText(arguments.workload_name));
   BenchmarkOptions& options = arguments.benchmark;
@@ -47,6 +56,7 @@ Status RunBench(const GlobalOptions& global, BenchArguments& arguments) {
   if (options.generator.seed == 0) options.generator.seed = std::random_device()();
   if (arguments.include_histograms) options.generator.timeline_interval = 1s;
   options.report_phase = [](std::string_view phase) { fmt::print(stderr, "phase: {}\n", phase); };
+  options.has_had_writer = std::bind_front(HasHadWriter, global);
 
   CLEAT_ASSIGN_OR_RETURN(const Measurement measurement, RunBenchmark(options, [&] {
                            return CreateCleatBackend(global.config, arguments.request_timeout);

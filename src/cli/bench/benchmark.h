@@ -18,6 +18,10 @@ struct BenchmarkOptions {
   Workload workload;
   GeneratorOptions generator;
   bool overwrite = false;
+  // Whether a writer has ever opened the named volume. Called in the worker processes.
+  std::function<Result<bool>(const std::string&)> has_had_writer = [](const auto&) {
+    return false;
+  };
   uint64_t start_unix_seconds = 0;  // The warm-up begins no earlier.
   // Receives "inspect", "prepare", "warm-up", "measure" and "read-back" as each phase begins.
   std::function<void(std::string_view)> report_phase = [](std::string_view) {};

@@ -80,7 +80,14 @@ Status Worker::CheckVolumeIsDisposable(TestedVolume& volume, Backend::Handle han
     SubmitWorkingSet(queue, volume, handle, Operation::kRead,
                      [&scan] { return scan.mismatch_count + scan.error_count > 0; });
     queue.Drain();
-    if (scan.mismatch_count == 0) return GetRequestError(scan);
+    if (scan.mismatch_count == 0) {
+      CLEAT_RETURN_IF_ERROR(GetRequestError(scan));
+      CLEAT_ASSIGN_OR_RETURN(const bool has_had_writer, options_->has_had_writer(volume.name));
+      if (!has_had_writer) return {};
+      return Status(StatusCode::kConflict,
+                    "another program has opened it for writing; use a new volume, or pass "
+                    "--overwrite to destroy the data and fence the volume's writer");
+    }
   }
   return Status(StatusCode::kConflict,
                 "it holds data that `cleat bench` did not write; use a new volume, or pass "

@@ -152,6 +152,8 @@ void ApplyReportedSnapshots(proto::VolumeRecord& volume, const SnapshotTable& re
   for (const proto::IdRange& ids : intact_ids.Encode()) {
     for (SnapshotId id = ids.begin();
          id < ids.end() && volume.snapshots_size() < kMaxSnapshotsPerVolume; ++id) {
+      // It may be the temporary snapshot of a half-imported volume.
+      if (!reported.GetDescriptions().contains(id) && FindImportGuard(volume.snapshots())) continue;
       AddRecoveredSnapshot(volume, id, FindDescription(volume, reported, id), first_identity++);
     }
   }

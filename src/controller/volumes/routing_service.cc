@@ -275,6 +275,11 @@ Result<proto::VolumeRoutes> GetRoutes(LeaderContext& context, RestoreVerifier& v
     if (request.snapshot_id() != 0 && IsSnapshotDeleted(volume->record, request.snapshot_id())) {
       return Status(StatusCode::kNotFound, "snapshot {} was deleted", request.snapshot_id());
     }
+    // X12. The reader must not learn of added chunks before they have the guard.
+    if (!request.is_writer() && request.snapshot_id() == 0 &&
+        volume->record.needs_snapshot_markers() && FindImportGuard(volume->record.snapshots())) {
+      return MakeUnfinishedImportError();
+    }
     if (request.required_size_bytes() > volume->record.size_bytes()) {
       CLEAT_RETURN_IF_ERROR(verifier.CheckSizeIsKnown(*volume));
     }
