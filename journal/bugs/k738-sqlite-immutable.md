@@ -7,6 +7,7 @@
 **Cause.** A read-only mount refuses locks, so the manual advised `immutable=1`. SQLite then also ignores the WAL and a rollback journal. The snapshot was complete.
 
 **Fix.** The manual advises `vfs=unix-none&mode=ro` with exclusive locking, which omits only the locks. SQLite reads the WAL, and refuses a database that needs a rollback.
+The first fix advised that for every database, and the test's control failed: a closed one in WAL mode has no `-wal` file, which SQLite then cannot create. `immutable=1` stays for those without such a file.
 
 **Cost.** A snapshot with an interrupted transaction and a rollback journal needs a clone or a copy.
 

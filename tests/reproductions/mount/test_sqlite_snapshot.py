@@ -14,9 +14,10 @@ from testbed.outcome import IS_CONTROL, check_outcome
 ROW_COUNT = 1500
 
 
-def read_documented_parameters():
+def read_documented_parameters(has_journal):
     manual = (REPOSITORY / "docs/reference/filesystem.md").read_text()
-    return re.search(r"^\| SQLite .*?`(?:file:PATH\?)?([a-z]+=\S+)`", manual, re.MULTILINE)[1]
+    row = re.search(r"^\| SQLite .*", manual, re.MULTILINE)[0]
+    return re.findall(r"`(?:file:PATH\?)?([a-z]+=\S+)`", row)[0 if has_journal else -1]
 
 
 @pytest.mark.parametrize("journal_mode", ["WAL", "DELETE"])
@@ -43,7 +44,8 @@ def test_snapshot_of_sqlite_has_every_commit(journal_mode):
     path.mkdir()
     mount = cluster.spawn_process(CLEAT, "mount", "db@monday", path, "--read-only")
     mount.wait_until_ready(lambda: " ready\n" in mount.read_log())
-    result = run_program("sqlite3", f"file:{path}/data?{read_documented_parameters()}",
+    parameters = read_documented_parameters(has_journal=any(path.glob("data-*")))
+    result = run_program("sqlite3", f"file:{path}/data?{parameters}",
                          "PRAGMA locking_mode=EXCLUSIVE", "PRAGMA integrity_check",
                          "SELECT sum(id) FROM ledger", check=False)
     is_refused = journal_mode == "DELETE" and not IS_CONTROL and "readonly" in result.stderr
