@@ -341,11 +341,10 @@ void Primary::Poll() {
   AdvancePhase();
   if (phase_ == PrimaryPhase::kReleased) return;
   const bool is_settled = log_ && PollFollowers(now);
-  if (witness_.request) {
-    SchedulePoll(kIdlePollInterval);
-  } else if (!serving_ || serving_->IsBusy() || now - progress_time_ < kIdlePeriod ||
-             (now - request_time_ < kIdlePeriod &&
-              !group_.IsReplicatedThrough(serving_->GetLastSeq()))) {
+  const bool is_busy =
+      !serving_ || serving_->IsBusy() || now - progress_time_ < kIdlePeriod ||
+      (now - request_time_ < kIdlePeriod && !group_.IsReplicatedThrough(serving_->GetLastSeq()));
+  if (is_busy && !witness_.request) {
     SchedulePoll(kRequestTickInterval);
   } else if (!is_settled) {
     SchedulePoll(kIdlePollInterval);
