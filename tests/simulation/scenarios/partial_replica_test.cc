@@ -315,13 +315,15 @@ TEST_F(FullBackupTest, WritesDuringTheFailureOfTheOtherBackupBlockNoDiscard) {
 // holds.
 class FillingBackupTest : public ScenarioTest {
  protected:
+  virtual size_t GetEarlierWriteCount() const { return 40; }
+
   void SetUp() override {
     constexpr size_t kCellCount = 140;
     StartCluster({.store = {.log_bytes = 16 * kMiB, .cache_bytes = kMiB}}, kCellCount, 256 * kKiB);
     volume->may_run_out_of_space = true;
     writer_ = &OpenClient(AccessMode::kWriter);
     const std::vector<Node*> backups = FindBackups();
-    for (size_t cell = 0; cell < 40; ++cell) {
+    for (size_t cell = 0; cell < GetEarlierWriteCount(); ++cell) {
       ASSERT_TRUE(IsOk(cluster->RunTask(writer_->Write({cell, cell + 1}))));
     }
     for (size_t cell = 100; cell < kCellCount; ++cell)
@@ -346,8 +348,21 @@ class FillingBackupTest : public ScenarioTest {
 
 TEST_F(FillingBackupTest, PrimaryKeepsServingReads) { CheckReadNeedsNoSpace(); }
 
+// Whether K228 shows depends on how far the checkpoints have got when the disk fills up.
+class FillingBackupPhaseTest : public FillingBackupTest,
+                               public testing::WithParamInterface<size_t> {
+ protected:
+  size_t GetEarlierWriteCount() const override { return GetParam(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(EarlierWrites, FillingBackupPhaseTest, testing::Range<size_t>(20, 60, 4),
+                         [](const auto& info) {
+                           return fmt::format("After{}WritesRestartedPrimaryServesReads",
+                                              info.param);
+                         });
+
 // K228, which ../open_bugs.txt runs as an expected failure.
-TEST_F(FillingBackupTest, DISABLED_RestartedPrimaryServesReads) {
+TEST_P(FillingBackupPhaseTest, DISABLED_ReadNeedsNoSpace) {
   Node& primary = FindPrimary();
   primary.machine.CrashProcesses();
   cluster->StartNode(primary);
