@@ -17,12 +17,15 @@ class LockManager {
   }
   // Replaces the owner's locks in `lock.range`, or fails with EAGAIN. An unlock succeeds at once.
   Task<Errno> TrySetLock(FileLock lock);
-  // As that, but waits while there is a conflict, or fails with EDEADLK. It may be cancelled.
+  // As that, but waits while there is a conflict, or fails with EDEADLK. It completes in the step
+  // that sets the lock, so a call that is cancelled has not set it.
   Task<Errno> WaitAndSetLock(FileLock lock);
   // Removes the locks that were requested through `handle`.
   void ReleaseHandle(InodeNumber inode, uint64_t handle);
 
  private:
+  Errno SetLockUnlessConflict(FileLock lock);
+
   FileSystem& file_system_;
   LockTable locks_;
   std::list<FileLock> waiting_locks_;

@@ -5,10 +5,9 @@
 namespace cleat::cleatfs {
 namespace {
 
-Task<Errno> NotifyAfter(Task<Errno> task, Condition& finished) {
-  const Errno error = co_await task;
+Task<> NotifyAfter(const Task<Errno>& task, Condition& finished) {
+  co_await task.WaitUntilDone();
   finished.NotifyAll();
-  co_return error;
 }
 
 }  // namespace
@@ -41,7 +40,8 @@ Task<Errno> LockHandler::SetLock(fuse_req_t request, FileLock lock, bool may_wai
 
 Task<Errno> LockHandler::WaitForLock(fuse_req_t request, FileLock lock) {
   Condition ended;
-  Task<Errno> wait = NotifyAfter(context_.writer->GetLocks().WaitAndSetLock(lock), ended);
+  Task<Errno> wait = context_.writer->GetLocks().WaitAndSetLock(lock);
+  const Task<> notification = NotifyAfter(wait, ended);
   fuse_req_interrupt_func(
       request, [](fuse_req_t, void* condition) { static_cast<Condition*>(condition)->NotifyAll(); },
       &ended);

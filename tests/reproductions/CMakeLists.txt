@@ -1,6 +1,6 @@
 # Programs that the tests start.
 set(programs kill_during_page_fault kill_ring_submitter stat_in_threads transfer_at_position
-             exec_beside_ring_write
+             exec_beside_ring_write interrupt_lock_waits write_beside_promotion
              exit_with_open_volume fork_beside_connect fork_beside_many_connects kill_during_write
              poll_file_size read_after_append read_after_truncation submit_pages_under_memory_limit
              close_at_exit compete_for_memory submit_under_memory_limit time_out_under_memory_limit
