@@ -21,6 +21,7 @@ struct SystemCall {
   int64_t number = 0;  // Negative outside a system call.
   std::array<uint64_t, 6> arguments = {};
 
+  bool operator==(const SystemCall&) const = default;
   // Whether this is read(2), write(2), or one of them with an offset.
   bool HasOneBuffer() const;
   // Whether this is readv(2), writev(2), or one of them with an offset.

@@ -14,7 +14,6 @@ namespace {
 
 // Far below the time in which the kernel can reuse a thread ID.
 constexpr Duration kThreadIdLifetime = 50ms;
-constexpr size_t kMaxContinuationCount = 256;
 // InnoDB repeats a failed page write without limit, and reports only the failure of other writes.
 constexpr uint64_t kMaxRefusedWriteCount = 16;
 constexpr Duration kLogInterval = 1min;
@@ -78,6 +77,7 @@ bool TransferChecker::SupportsIoUring(int open_flags) const {
 void TransferChecker::RecordRelease(uint64_t handle) {
   direct_io_files_.erase(handle);
   retrying_owners_.erase(handle);
+  unfinished_writes_.erase(handle);
 }
 
 // poll(2), select(2) and epoll(7) always add further events.
@@ -111,8 +111,40 @@ Task<Errno> TransferChecker::CheckTransfer(Transfer transfer) {
   if (const auto entry = direct_io_files_.find(transfer.file.fh); entry != direct_io_files_.end()) {
     if (const Errno error = co_await CheckNotIoUring(transfer, entry->second)) co_return error;
   }
+  if (transfer.UsesPageCache()) co_return co_await CheckPageCacheWrite(transfer);
   if (!MayEndWithinPage(transfer)) co_return 0;
   co_return co_await CheckNoPageIsSplit(transfer);
+}
+
+// The kernel sends such a call as one request for each partly written page, and holds the inode's
+// lock meanwhile. Only the first has the offset that shows whether the call is an atomic page.
+Task<Errno> TransferChecker::CheckPageCacheWrite(Transfer write) {
+  const auto previous = unfinished_writes_.extract(write.file.fh);
+  const std::optional<SystemCall> call = co_await ReadSystemCall(clock_, write.thread_id);
+  UnfinishedWrite current = {write.thread_id, call.value_or(SystemCall())};
+  if (previous && previous.mapped().thread_id == current.thread_id &&
+      previous.mapped().call == current.call &&
+      previous.mapped().remainder.offset == write.range.offset) {
+    current.remainder = previous.mapped().remainder;
+  } else {
+    if (MayEndWithinPage(write)) {
+      if (const Errno error = co_await CheckNoPageIsSplit(write)) co_return error;
+    }
+    if (!call) co_return 0;
+    const std::optional<uint64_t> call_bytes = co_await ReadCallLength(write.thread_id, *call);
+    current.remainder = {write.range.offset, call_bytes.value_or(0)};
+  }
+  current.remainder = ByteRange::FromBounds(write.range.end(), current.remainder.end());
+  if (!current.remainder.empty()) unfinished_writes_[write.file.fh] = current;
+  co_return 0;
+}
+
+Task<std::optional<uint64_t>> TransferChecker::ReadCallLength(pid_t thread_id, SystemCall call) {
+  if (!call.HasBufferList()) co_return call.HasOneBuffer() ? call.arguments[2] : 0;
+  const auto length = std::make_shared<uint64_t>();
+  Callback<> read_length = [=] { *length = ReadTotalLength(thread_id, call); };
+  if (co_await notifier_.RunInThread(std::move(read_length)) != 0) co_return std::nullopt;
+  co_return *length;
 }
 
 // io_uring transfers in a worker thread or in the submitter, there at the end of any system call.
@@ -171,8 +203,7 @@ TransferChecker::CallerKind TransferChecker::ClassifyThread(pid_t thread_id) {
 Task<Errno> TransferChecker::CheckNoPageIsSplit(Transfer transfer) {
   const pid_t thread_id = transfer.thread_id;
   const std::optional<SystemCall> call = co_await ReadSystemCall(clock_, thread_id);
-  uint64_t call_bytes = call && call->HasOneBuffer() ? call->arguments[2] : 0;
-  if (call_bytes == transfer.range.length) co_return 0;
+  if (call && call->HasOneBuffer() && call->arguments[2] == transfer.range.length) co_return 0;
   if (transfer.is_write && IsThreadKilled(thread_id)) co_return EINTR;
   if ((!call || !(call->HasOneBuffer() || call->HasBufferList())) &&
       guard_.IsCallSplit({transfer.number, transfer.range.offset, transfer.range.length,
@@ -186,12 +217,9 @@ Task<Errno> TransferChecker::CheckNoPageIsSplit(Transfer transfer) {
                  (call->HasBufferList() && call->arguments[2] > kMaxUnsplitBufferCount))) {
     co_return 0;
   }
-  if (call->HasBufferList()) {
-    const auto length = std::make_shared<uint64_t>();
-    Callback<> read_length = [=, call = *call] { *length = ReadTotalLength(thread_id, call); };
-    if (const Errno error = co_await notifier_.RunInThread(std::move(read_length))) co_return error;
-    call_bytes = *length;
-  }
+  const std::optional<uint64_t> length = co_await ReadCallLength(thread_id, *call);
+  if (!length) co_return EIO;
+  const uint64_t call_bytes = *length;
   const bool must_be_atomic = transfer.is_write ? IsAtomicPage({transfer.range.offset, call_bytes})
                                                 : call_bytes <= kMaxAtomicReadBytes;
   if (call_bytes <= transfer.range.length || !must_be_atomic) co_return 0;

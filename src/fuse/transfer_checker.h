@@ -7,6 +7,7 @@
 #include <unordered_map>
 #include <unordered_set>
 
+#include "fuse/calling_thread.h"
 #include "fuse/io_uring_probe.h"
 #include "fuse/kernel_notifier.h"
 #include "guard/query_client.h"
@@ -66,6 +67,16 @@ class TransferChecker {
     bool uses_passthrough = false;
   };
 
+  // A call through the page cache that has further requests.
+  struct UnfinishedWrite {
+    pid_t thread_id = 0;
+    SystemCall call;
+    ByteRange remainder;
+  };
+
+  Task<Errno> CheckPageCacheWrite(Transfer write);
+  // Returns 0 if it is unknown, and nothing if no thread can read it.
+  Task<std::optional<uint64_t>> ReadCallLength(pid_t thread_id, SystemCall call);
   Task<Errno> CheckNotIoUring(Transfer transfer, DirectIoFile& file);
   CallerKind ClassifyThread(pid_t thread_id);
   CallerKind ClassifyUnknownCaller() const {
@@ -86,7 +97,8 @@ class TransferChecker {
   Instant user_thread_ids_expiry_time_;
   // The lock owner that keeps repeating refused io_uring writes, by handle. All of its writes fail.
   std::map<uint64_t, uint64_t> retrying_owners_;
-  std::map<std::string_view, Instant> next_log_times_;  // By reason.
+  std::map<uint64_t, UnfinishedWrite> unfinished_writes_;  // By handle.
+  std::map<std::string_view, Instant> next_log_times_;     // By reason.
 };
 
 }  // namespace cleat::cleatfs
