@@ -72,12 +72,13 @@ struct task_struct {
 enum iter_type { ITER_IOVEC, ITER_BVEC };
 
 enum {
-  kCompatStatusFlag = 0x2,    // TS_COMPAT
-  kIoWorkerTaskFlag = 0x10,   // PF_IO_WORKER
-  kX32CallFlag = 0x40000000,  // __X32_SYSCALL_BIT
-  kAppendRequestFlag = 0x10,  // IOCB_APPEND
-  kKillSignalMask = 1 << 8,   // SIGKILL
-  kMinorNumberBits = 20,      // MINORBITS
+  kCompatStatusFlag = 0x2,        // TS_COMPAT
+  kIoWorkerTaskFlag = 0x10,       // PF_IO_WORKER
+  kX32CallFlag = 0x40000000,      // __X32_SYSCALL_BIT
+  kAppendRequestFlag = 0x10,      // IOCB_APPEND
+  kPassthroughOpenFlag = 1 << 7,  // FOPEN_PASSTHROUGH
+  kKillSignalMask = 1 << 8,       // SIGKILL
+  kMinorNumberBits = 20,          // MINORBITS
   kI386Sendfile = 187,
   kI386Sendfile64 = 239,
   kI386IoSubmit = 248,
@@ -171,12 +172,18 @@ int BPF_PROG(CheckRead, struct file* file, int access_mask) {
   const __s64 asynchronous_offset = has_record ? record->asynchronous_offset : -1;
   bpf_map_delete_elem(&read_records, &thread_id);
   const struct fuse_file* fuse_file = file->private_data;
-  const bool uses_direct_io = BPF_CORE_READ(fuse_file, open_flags) & FOPEN_DIRECT_IO;
+  const __u32 open_flags = BPF_CORE_READ(fuse_file, open_flags);
+  const bool uses_direct_io = open_flags & FOPEN_DIRECT_IO;
+  // The page cache has the bytes of a write in progress, which the mount may refuse (K855).
+  const bool uses_page_cache =
+      !uses_direct_io && !(open_flags & kPassthroughOpenFlag) && !(file->f_flags & O_DIRECT);
   if (asynchronous_offset >= 0) {
-    return uses_direct_io && asynchronous_offset >= file->f_inode->i_size ? -EINVAL : 0;
+    const bool is_at_end = uses_direct_io && asynchronous_offset >= file->f_inode->i_size;
+    return is_at_end || uses_page_cache ? -EINVAL : 0;
   }
   const enum ReadMethod method = GetReadMethod();
   if (method == kCopyRange) return -EXDEV;
+  if (uses_page_cache) return -EINVAL;
   if (method == kSplice && !(file->f_flags & O_DIRECT)) return -EINVAL;
   if (has_record || !uses_direct_io) return 0;
   // The kernel skips RecordReadOffset while another thread is preempted in it on the same CPU

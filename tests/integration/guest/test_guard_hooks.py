@@ -3,6 +3,7 @@
 A mount is paused while it is probed, so a call that sent it a request would not return.
 """
 
+import concurrent.futures
 import contextlib
 import errno
 import fcntl
@@ -192,6 +193,26 @@ def test_killed_unknown_caller_tears_no_page(shared_cluster, volume):
                 assert os.pread(descriptor, 2 * len(PAGE), 0) == PAGE * 2
                 assert os.pwrite(descriptor, PAGE, 0) == len(PAGE)
         mount.kill()
+
+
+def test_pending_write_is_not_read_from_page_cache(writer, reader, file_name):
+    """K855: on the guest's kernel, a writer's file with O_DIRECT in open(2) has a page cache."""
+    def read_beside_write():
+        with open_descriptor(writer.path / file_name, os.O_RDWR | os.O_DIRECT) as descriptor, \
+                concurrent.futures.ThreadPoolExecutor() as pool:
+            os.pwrite(descriptor, PAGE, 0)  # The first write asks for extended attributes.
+            fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
+            with pause_mount(writer):
+                pool.submit(os.pwrite, descriptor, b"N" * len(PAGE), 0)
+                wait_until(lambda: any(path.read_text() == "request_wait_answer" for path in
+                                       Path("/proc/self/task").glob("*/wchan")), "the request")
+                return os.pread(descriptor, 1, 0)
+
+    assert read_beside_write() == b"N"
+    with run_guard():
+        with pytest.raises(OSError, match=os.strerror(errno.EINVAL)):
+            read_beside_write()
+        assert (reader.path / file_name).read_bytes() == b"N" * len(PAGE)
 
 
 def test_directory_locks_and_mappings_are_refused(writer, reader, file_name):
