@@ -12,7 +12,7 @@ A reader is mounted `rw`, so that it may open files for writing. The kernel ther
 Either makes the kernel discard an attribute reply. The mount took its reload as applied once the child had received two.
 
 **Fix.** The child is now a fork that compares the kernel's copy (`AT_STATX_DONT_SYNC`) with its last reply, and repeats up to 256 times. Refused writes wait for it, at most 1 s.
-Where no child can run, a refused change voids the reload through a caller. An append whose offset the kernel chose before a promotion gets `EROFS`.
+Where no child can run, a refused change voids the reload through a caller. An append whose offset the kernel chose before a promotion gets `EROFS`; [K810](k810-writes-across-promotion.md) replaced that check.
 
 **Rejected.** Only holding the refusals. A held truncation keeps the flag set, and it is set before the mount receives the request.
 

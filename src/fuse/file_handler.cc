@@ -17,6 +17,7 @@ OpenExtensions ChooseOpenExtensions(const fuse_file_info& file) {
 }
 
 bool IsReadWrite(int open_flags) { return (open_flags & O_ACCMODE) == O_RDWR; }
+bool IsWritable(int open_flags) { return (open_flags & O_ACCMODE) != O_RDONLY; }
 
 }  // namespace
 
@@ -38,11 +39,10 @@ void FileHandler::PrepareOpenFile(InodeNumber number, fuse_file_info& file) {
   if (mode != PassthroughMode::kNone) passthrough_inodes_.insert(number);
   file.direct_io = (file.flags & O_DIRECT) == 0 || mode != PassthroughMode::kNone ||
                    (context_.writer != nullptr && context_.checker.SupportsIoUring(file.flags));
-  open_files_[file.fh] = {number, file.flags, file.direct_io != 0, mode,
-                          context_.writer == nullptr};
+  open_files_[file.fh] = {number, file.flags, file.direct_io != 0, mode};
   if (file.direct_io) context_.checker.RecordDirectIoOpen(file.fh, mode == PassthroughMode::kFull);
   if (context_.writer == nullptr) {
-    context_.size_notifier.RecordOpen(number);
+    context_.size_notifier.RecordOpen(number, IsWritable(file.flags));
   } else {
     fence_monitor_->RecordOpen(number);
   }
@@ -54,7 +54,10 @@ void FileHandler::ReleaseHandle(InodeNumber number, FileHandle handle) {
   context_.mount.CloseFile(number, IsReadWrite(file.flags));
   context_.checker.RecordRelease(handle);
   if (backing_file_ != nullptr) backing_file_->RecordRelease(handle);
-  context_.size_notifier.RecordRelease(number);
+  context_.size_notifier.RecordRelease(number, IsWritable(file.flags));
+  const auto is_same_file = [number](const auto& entry) { return entry.second.number == number; };
+  if (context_.write_drainer.IsDraining(number) && std::ranges::none_of(open_files_, is_same_file))
+    context_.write_drainer.RecordLastRelease(number);
   if (context_.writer == nullptr) return;
   fence_monitor_->RecordRelease(number);
   context_.writer->GetLocks().ReleaseHandle(number, handle);

@@ -17,7 +17,6 @@ struct OpenFile {
   int flags = 0;  // As of open(2).
   bool uses_direct_io = false;
   PassthroughMode passthrough_mode = PassthroughMode::kNone;
-  bool awaits_first_write_after_promotion = false;
   // The number of each process's last write since its last sync, by lock owner. A write without
   // an owner counts for every process.
   std::map<uint64_t, uint64_t> unsynced_writes;

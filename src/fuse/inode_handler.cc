@@ -38,6 +38,10 @@ Errno ReplyWithReloadDirectory(fuse_req_t request) {
 }  // namespace
 
 InodeNumber InodeHandler::FindEntry(fuse_req_t request, const EntryName& entry) const {
+  if (const InodeNumber number =
+          context_.write_drainer.ResolveName(GetThreadId(request), entry.name)) {
+    return number;
+  }
   const InodeNumber reloaded =
       context_.size_notifier.FindReloadedInode(GetThreadId(request), entry.name);
   const Inode* directory = context_.GetMetadata().FindInode(entry.directory);

@@ -25,8 +25,9 @@ Task<Errno> KernelNotifier::RaiseSize(InodeNumber number, uint64_t size_bytes) {
   // An earlier reply could lower the size again. The notification discards it only if it changes
   // the size.
   InvalidateAttributes(number);
-  return RunInThread(
-      [=, this] { SendSizeNotification(fuse_session_fd(session_), number, size_bytes); });
+  return RunOnWorker(size_worker_, [=, this] {
+    SendSizeNotification(fuse_session_fd(session_), number, size_bytes);
+  });
 }
 
 Task<Errno> KernelNotifier::DropPages(InodeNumber number, ByteRange range) {
@@ -38,11 +39,12 @@ Task<Errno> KernelNotifier::DropPages(InodeNumber number, ByteRange range) {
 
 Task<> KernelNotifier::StopNotifications() {
   is_stopped_ = true;
-  co_await thread_limit_.Acquire();
+  co_await page_worker_.limit.Acquire();
+  co_await size_worker_.limit.Acquire();
 }
 
-Task<Errno> KernelNotifier::RunInThread(Callback<> notify) {
-  const Semaphore::Permit permit = co_await thread_limit_.Acquire();
+Task<Errno> KernelNotifier::RunOnWorker(Worker& worker, Callback<> notify) {
+  const Semaphore::Permit permit = co_await worker.limit.Acquire();
   if (is_stopped_) co_return EIO;
   Promise<> finished;
   const Task<> completion = finished.GetTask();
@@ -52,8 +54,8 @@ Task<Errno> KernelNotifier::RunInThread(Callback<> notify) {
         executor_.Post([finished = std::move(finished)] { finished.Set(); });
       });
   if (!thread.ok()) co_return EIO;
-  if (thread_.joinable()) thread_.join();
-  thread_ = *std::move(thread);
+  if (worker.thread.joinable()) worker.thread.join();
+  worker.thread = *std::move(thread);
   co_await completion;
   co_return 0;
 }

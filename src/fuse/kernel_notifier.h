@@ -20,9 +20,6 @@ class KernelNotifier {
   KernelNotifier(fuse_session* session, Executor& executor)
       : session_(session), executor_(executor) {}
   KernelNotifier(const KernelNotifier&) = delete;
-  ~KernelNotifier() {
-    if (thread_.joinable()) thread_.join();
-  }
 
   // Also makes the kernel discard the attribute replies that their callers have not yet applied.
   void InvalidateAttributes(InodeNumber number) {
@@ -31,18 +28,32 @@ class KernelNotifier {
   // Does not lower the size.
   Task<Errno> RaiseSize(InodeNumber number, uint64_t size_bytes);
   Task<Errno> DropPages(InodeNumber number, ByteRange range);
-  // Waits for the notification in progress, which may need replies. Later ones fail with EIO.
+  // Waits for the notifications in progress, which may need replies. Later ones fail with EIO.
   Task<> StopNotifications();
   bool IsStopped() const { return is_stopped_; }
   // For a call that may wait for a page.
-  Task<Errno> RunInThread(Callback<> notify);
+  Task<Errno> RunInThread(Callback<> notify) {
+    return RunOnWorker(page_worker_, std::move(notify));
+  }
 
  private:
+  // Makes one call at a time.
+  struct Worker {
+    ~Worker() {
+      if (thread.joinable()) thread.join();
+    }
+
+    Semaphore limit{1};
+    std::thread thread;  // Of the last call.
+  };
+
+  Task<Errno> RunOnWorker(Worker& worker, Callback<> notify);
+
   fuse_session* const session_;
   Executor& executor_;
   bool is_stopped_ = false;
-  Semaphore thread_limit_{1};
-  std::thread thread_;  // Of the last notification.
+  Worker page_worker_;
+  Worker size_worker_;  // Can wait for a page that a write has locked, which needs the other.
 };
 
 }  // namespace cleat::cleatfs

@@ -78,14 +78,13 @@ void Dispatch(fuse_req_t request, Arguments&&... arguments) {
   dispatcher.RunHandler(Method, request, std::forward<Arguments>(arguments)...);
 }
 
-// For a change of the data or size of the file `inode`.
+// For a change of the data or size of the file `inode`, other than FUSE_WRITE.
 template <auto Method, typename... Arguments>
-void DispatchFileChange(fuse_req_t request, InodeNumber inode, bool is_write,
-                        Arguments&&... arguments) {
-  if (GetDispatcher(request).GetContext().writer == nullptr) {
-    Dispatch<&WriteHandler::RefuseChange, Access::kRead>(request, inode, is_write);
-  } else {
+void DispatchFileChange(fuse_req_t request, InodeNumber inode, Arguments&&... arguments) {
+  if (GetDispatcher(request).GetContext().MayChangeFile(inode)) {
     Dispatch<Method, Access::kWrite>(request, std::forward<Arguments>(arguments)...);
+  } else {
+    Dispatch<&WriteHandler::RefuseChange, Access::kRead>(request, inode, /*is_write=*/false);
   }
 }
 
@@ -192,28 +191,30 @@ void AddDataOperations(fuse_lowlevel_ops& operations) {
   operations.setattr = [](fuse_req_t request, fuse_ino_t inode, struct stat* values, int fields,
                           fuse_file_info*) {
     const AttributeChanges changes = ConvertToChanges(*values, fields);
-    if (changes.size_bytes) {
-      DispatchFileChange<&InodeHandler::ChangeAttributes>(request, inode, /*is_write=*/false, inode,
-                                                          changes);
+    WriteDrainer& drainer = GetDispatcher(request).GetContext().write_drainer;
+    if (drainer.RecordAttributeChange(GetThreadId(request), inode)) {
+      fuse_reply_err(request, EROFS);
+    } else if (changes.size_bytes) {
+      DispatchFileChange<&InodeHandler::ChangeAttributes>(request, inode, inode, changes);
     } else {
       Dispatch<&InodeHandler::ChangeAttributes, Access::kWrite>(request, inode, changes);
     }
   };
   operations.write = [](fuse_req_t request, fuse_ino_t inode, const char* data, size_t size,
                         off_t offset, fuse_file_info* file) {
-    DispatchFileChange<&WriteHandler::Write>(request, inode, /*is_write=*/true, inode, offset,
-                                             Buffer::CopyFrom({data, size}), *file);
+    Dispatch<&WriteHandler::Write, Access::kRead>(request, inode, offset,
+                                                  Buffer::CopyFrom({data, size}), *file);
   };
   operations.copy_file_range = [](fuse_req_t request, fuse_ino_t source, off_t source_offset,
                                   fuse_file_info*, fuse_ino_t target, off_t target_offset,
                                   fuse_file_info* target_file, size_t length, int) {
-    DispatchFileChange<&WriteHandler::CopyRange>(request, target, /*is_write=*/false, source,
+    DispatchFileChange<&WriteHandler::CopyRange>(request, target, source,
                                                  MakeRange(source_offset, length), target,
                                                  target_offset, target_file->fh);
   };
   operations.fallocate = [](fuse_req_t request, fuse_ino_t inode, int mode, off_t offset,
                             off_t length, fuse_file_info*) {
-    DispatchFileChange<&WriteHandler::Allocate>(request, inode, /*is_write=*/false, inode, mode,
+    DispatchFileChange<&WriteHandler::Allocate>(request, inode, inode, mode,
                                                 MakeRange(offset, length));
   };
 }
@@ -274,8 +275,8 @@ fuse_lowlevel_ops MakeBackingFileOperations() {
     const InodeNumber number =
         GetDispatcher(request).GetHandler<FileHandler>().GetBackingFile().FindInode(file->fh);
     file->flags |= O_DSYNC;  // The request does not show whether fcntl(2) has set O_DIRECT.
-    DispatchFileChange<&WriteHandler::Write>(request, number, /*is_write=*/true, number, offset,
-                                             Buffer::CopyFrom({data, size}), *file);
+    Dispatch<&WriteHandler::Write, Access::kRead>(request, number, offset,
+                                                  Buffer::CopyFrom({data, size}), *file);
   };
   return operations;
 }

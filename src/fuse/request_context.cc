@@ -13,6 +13,7 @@ RequestContext::RequestContext(fuse_session* session, IoThread& thread,
       mount(mount),
       writer(mount.GetWriter()),
       notifier(session, executor),
+      write_drainer(thread, directory),
       size_notifier(notifier, thread, mount, directory) {}
 
 Task<Errno> RequestContext::RefreshInode(fuse_req_t request, InodeNumber number) {
@@ -28,7 +29,14 @@ Task<Errno> RequestContext::RefreshInode(fuse_req_t request, InodeNumber number)
 
 Task<Errno> RequestContext::FinishChange(InodeNumber number, Task<Errno> change) const {
   if (const Errno error = co_await change) co_return error;
-  co_return co_await writer->SyncWithTimes(number);
+  co_return co_await SyncInode(number, /*includes_times=*/true);
+}
+
+Task<Errno> RequestContext::SyncInode(InodeNumber number, bool includes_times) const {
+  Task<Errno> sync = includes_times ? writer->SyncWithTimes(number) : writer->Sync(number);
+  if (sync.IsRunning()) return sync;
+  // No reply of the volume would show a fence.
+  return sync.TakeResult() == 0 ? writer->ConfirmMetadata() : MakeCompletedTask(EIO);
 }
 
 void RequestContext::RecordLookup(const EntryName& entry, InodeNumber number, pid_t thread_id) {
@@ -60,16 +68,17 @@ void RequestContext::RecordAttributeReply(InodeNumber number, pid_t thread_id) {
 }
 
 Task<Errno> RequestContext::StartWriting(Callback<> on_promoted) {
-  co_return co_await size_notifier.FinishUpdates([&](std::set<InodeNumber> closed_inodes) {
-    writer = mount.GetWriter();
-    unconfirmed_inodes_ = std::move(closed_inodes);
-    // The kernel itself makes all later moves.
-    std::erase_if(known_directories_, [this](const auto& entry) {
-      const Inode* inode = GetMetadata().FindInode(entry.first);
-      return inode == nullptr || inode->parent == entry.second.parent;
-    });
-    on_promoted();
-  });
+  co_return co_await size_notifier.FinishUpdates(
+      write_drainer, [&](std::set<InodeNumber> closed_inodes) {
+        writer = mount.GetWriter();
+        unconfirmed_inodes_ = std::move(closed_inodes);
+        // The kernel itself makes all later moves.
+        std::erase_if(known_directories_, [this](const auto& entry) {
+          const Inode* inode = GetMetadata().FindInode(entry.first);
+          return inode == nullptr || inode->parent == entry.second.parent;
+        });
+        on_promoted();
+      });
 }
 
 }  // namespace cleat::cleatfs

@@ -8,6 +8,7 @@
 #include "fuse/calling_thread.h"
 #include "fuse/size_notifier.h"
 #include "fuse/transfer_checker.h"
+#include "fuse/write_drainer.h"
 
 namespace cleat::cleatfs {
 
@@ -55,6 +56,8 @@ class RequestContext {
   // Returns the result of `change`, once it is durable. An unmount may reach the mount only after
   // its successor has fenced it, so only writes to an open file are ever unsynced.
   Task<Errno> FinishChange(InodeNumber number, Task<Errno> change) const;
+  // As Writer::Sync or Writer::SyncWithTimes. With nothing to wait for, it confirms the lease.
+  Task<Errno> SyncInode(InodeNumber number, bool includes_times) const;
 
   // These count the kernel's references to an inode.
   void RecordLookup(const EntryName& entry, InodeNumber number, pid_t thread_id);
@@ -63,6 +66,10 @@ class RequestContext {
   // Follows Mount::Promote. The kernel appends at its own size of a file, so this sets `writer`
   // only once those of the open files are exact. It then calls `on_promoted`.
   Task<Errno> StartWriting(Callback<> on_promoted);
+  // Whether a request may change the file's data or size. Ask before the handler suspends.
+  bool MayChangeFile(InodeNumber number) const {
+    return writer != nullptr && !write_drainer.IsDraining(number);
+  }
   // The kernel's size of another file is exact once it has asked for the attributes again.
   bool HasUnconfirmedSize(InodeNumber number) const { return unconfirmed_inodes_.contains(number); }
   void RecordAttributeReply(InodeNumber number, pid_t thread_id);
@@ -73,6 +80,7 @@ class RequestContext {
   Writer* writer;  // Null for a reader, until the kernel is ready for its promotion.
   KernelNotifier notifier;
   TransferChecker checker{notifier, clock};
+  WriteDrainer write_drainer;
   SizeNotifier size_notifier;  // For a reader.
 
  private:

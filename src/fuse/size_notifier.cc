@@ -36,7 +36,9 @@ void DropExitedThreads(std::map<pid_t, InodeNumber>& values) {
 
 void SizeNotifier::RecordLookup(InodeNumber directory, const std::string& name, InodeNumber number,
                                 pid_t thread_id) {
-  ++known_inodes_.try_emplace(number, KnownInode{.access_state = GetAccessState(number)})
+  ++known_inodes_
+        .try_emplace(number, KnownInode{.stable_size_bytes = FindSize(number)->size_bytes,
+                                        .access_state = GetAccessState(number)})
         .first->second.lookup_count;
   known_inodes_[number].entries.emplace(directory, name);
   RecordAttributeReply(number, thread_id);
@@ -57,12 +59,14 @@ void SizeNotifier::RecordForget(InodeNumber number, uint64_t count) {
   if (known->second.lookup_count == 0) known_inodes_.erase(known);
 }
 
-void SizeNotifier::RecordOpen(InodeNumber number) {
+void SizeNotifier::RecordOpen(InodeNumber number, bool is_writable) {
+  if (is_writable) writable_inodes_.insert(number);
   ++handle_counts_[number];
   if (!size_follower_.IsRunning()) size_follower_ = FollowSizes();
 }
 
-void SizeNotifier::RecordRelease(InodeNumber number) {
+void SizeNotifier::RecordRelease(InodeNumber number, bool is_writable) {
+  if (is_writable) writable_inodes_.extract(number);
   const auto count = handle_counts_.find(number);
   if (count != handle_counts_.end() && --count->second == 0) handle_counts_.erase(count);
 }
@@ -75,6 +79,7 @@ void SizeNotifier::RecordAttributeReply(InodeNumber number, pid_t thread_id) {
   const auto add_reply = [&](KnownInode& known) {
     known.min_size_bytes = std::min(known.min_size_bytes, size_bytes);
     known.max_size_bytes = std::max(known.max_size_bytes, size_bytes);
+    if (known.stable_size_bytes != size_bytes) known.stable_size_bytes.reset();
     if (known.access_state != access_state) known.access_state.reset();
   };
   if (const auto known = known_inodes_.find(number); known != known_inodes_.end()) {
@@ -103,6 +108,7 @@ Task<Errno> SizeNotifier::RaiseSize(InodeNumber number) {
     if (!size || !NeedsRaise(number)) break;
     KnownInode* known = FindOpenInode(number);
     known->max_size_bytes = std::max(known->max_size_bytes, size->size_bytes);
+    if (known->stable_size_bytes != size->size_bytes) known->stable_size_bytes.reset();
     if (const Errno error = co_await notifier_.RaiseSize(number, size->size_bytes)) co_return error;
     if (const auto notified = known_inodes_.find(number); notified != known_inodes_.end()) {
       for (auto& [thread_id, reply] : notified->second.last_replies) {
@@ -330,7 +336,8 @@ SizeNotifier::KnownInode* SizeNotifier::FindOpenInode(InodeNumber number) {
 
 Task<> SizeNotifier::WaitForUpdates() { co_await update_limit_.Acquire(); }
 
-Task<Errno> SizeNotifier::FinishUpdates(Callback<void(std::set<InodeNumber>)> on_finished) {
+Task<Errno> SizeNotifier::FinishUpdates(WriteDrainer& drainer,
+                                        Callback<void(std::set<InodeNumber>)> on_finished) {
   const auto needs_update = [this](const auto& entry) {
     return NeedsReload(entry.first) || NeedsRaise(entry.first);
   };
@@ -339,8 +346,15 @@ Task<Errno> SizeNotifier::FinishUpdates(Callback<void(std::set<InodeNumber>)> on
       if (const Errno error = co_await ReloadIfStale(number, /*thread_id=*/0)) co_return error;
       if (co_await RaiseSize(number) == EIO) co_return EIO;
     }
+    const std::set<InodeNumber> numbers = ListInodesToDrain();
+    if (const Errno error = co_await drainer.DrainWrites(numbers)) co_return error;
+    for (const InodeNumber number : numbers) {
+      KnownInode* known = FindOpenInode(number);
+      if (known != nullptr && FindSize(number))
+        known->stable_size_bytes = FindSize(number)->size_bytes;
+    }
     const Semaphore::Permit permit = co_await update_limit_.Acquire();
-    if (std::ranges::none_of(handle_counts_, needs_update)) break;
+    if (std::ranges::none_of(handle_counts_, needs_update) && ListInodesToDrain().empty()) break;
   }
   std::vector<std::filesystem::path> stale_paths = ListStalePaths();
   std::set<InodeNumber> closed_inodes;
@@ -348,6 +362,7 @@ Task<Errno> SizeNotifier::FinishUpdates(Callback<void(std::set<InodeNumber>)> on
     if (!handle_counts_.contains(number)) closed_inodes.insert(number);
   }
   handle_counts_.clear();
+  writable_inodes_.clear();
   barriers_.clear();
   on_finished(std::move(closed_inodes));
   // Such a name keeps its inode from being deleted, or its directory from being moved.
@@ -367,6 +382,19 @@ std::vector<std::filesystem::path> SizeNotifier::ListStalePaths() const {
     }
   }
   return paths;
+}
+
+std::set<InodeNumber> SizeNotifier::ListInodesToDrain() {
+  std::set<InodeNumber> numbers;
+  for (const InodeNumber number : writable_inodes_) {
+    const KnownInode* known = FindOpenInode(number);
+    const std::optional<SizeVersion> size = FindSize(number);
+    if (known != nullptr && size && known->stable_size_bytes != size->size_bytes &&
+        !NeedsRaise(number) && !NeedsReload(number)) {
+      numbers.insert(number);
+    }
+  }
+  return numbers;
 }
 
 bool SizeNotifier::NeedsRaise(InodeNumber number) {

@@ -7,6 +7,7 @@
 
 #include "fs/mount.h"
 #include "fuse/kernel_notifier.h"
+#include "fuse/write_drainer.h"
 #include "io/io_thread.h"
 
 namespace cleat::cleatfs {
@@ -25,8 +26,8 @@ class SizeNotifier {
   void RecordLookup(InodeNumber directory, const std::string& name, InodeNumber number,
                     pid_t thread_id);
   void RecordForget(InodeNumber number, uint64_t count);
-  void RecordOpen(InodeNumber number);
-  void RecordRelease(InodeNumber number);
+  void RecordOpen(InodeNumber number, bool is_writable);
+  void RecordRelease(InodeNumber number, bool is_writable);
   // Call with each other reply that has the current attributes.
   void RecordAttributeReply(InodeNumber number, pid_t thread_id);
   // The thread has finished its earlier requests.
@@ -58,9 +59,11 @@ class SizeNotifier {
   // Waits for the reloads in progress, which need replies.
   Task<> WaitForUpdates();
   // For a promotion, while the metadata does not change. Makes the sizes of all open files exact,
-  // and ends all tracking. `on_finished` then gets the other inodes that the kernel has.
+  // drains the writes that may have used others, and ends all tracking. `on_finished` then gets the
+  // other inodes that the kernel has.
   // After that, makes the kernel drop its outdated names.
-  Task<Errno> FinishUpdates(Callback<void(std::set<InodeNumber>)> on_finished);
+  Task<Errno> FinishUpdates(WriteDrainer& drainer,
+                            Callback<void(std::set<InodeNumber>)> on_finished);
 
  private:
   // Mode, user ID, group ID, and a directory's parent.
@@ -84,6 +87,8 @@ class SizeNotifier {
     uint64_t lookup_count = 0;
     uint64_t min_size_bytes = 0;
     uint64_t max_size_bytes = 0;
+    // Empty if a write in progress may have read another size than this.
+    std::optional<uint64_t> stable_size_bytes;
     std::optional<AccessState> access_state;                // Empty if replies have differed.
     std::map<InodeNumber, std::string> names;               // Of a directory, by parent.
     std::map<pid_t, Reply> last_replies;                    // By thread ID.
@@ -132,6 +137,8 @@ class SizeNotifier {
   bool HasStaleAccessState(InodeNumber number) const;
   bool NeedsRaise(InodeNumber number);
   bool NeedsReload(InodeNumber number);
+  // The files with an exact size, whose writes may have read an earlier one.
+  std::set<InodeNumber> ListInodesToDrain();
   Task<> FollowSizes();
 
   KernelNotifier& notifier_;
@@ -141,7 +148,8 @@ class SizeNotifier {
   const std::filesystem::path directory_;
   std::unordered_map<InodeNumber, KnownInode> known_inodes_;
   std::map<InodeNumber, size_t> handle_counts_;
-  std::map<pid_t, UpdateBarrier> barriers_;  // By thread ID.
+  std::multiset<InodeNumber> writable_inodes_;  // Of the handles that permit writes.
+  std::map<pid_t, UpdateBarrier> barriers_;     // By thread ID.
   // By the ID of each thread whose last request has looked up a directory.
   std::map<pid_t, InodeNumber> directory_lookups_;
   Semaphore update_limit_{1};  // Of raises and reloads.

@@ -25,54 +25,59 @@ Task<Errno> WriteHandler::RefuseChange(fuse_req_t /*request*/, InodeNumber numbe
   co_return EROFS;
 }
 
-// The kernel chooses an append's offset under the inode's lock, before it sends the request. So the
-// first write since a promotion may have the offset of an earlier size.
-bool WriteHandler::IsAppendFromBeforePromotion(const Transfer& write) {
-  const Inode* inode = context_.GetMetadata().FindInode(write.number);
-  return std::exchange(files_.GetOpenFile(write.file.fh).awaits_first_write_after_promotion,
-                       false) &&
-         (write.file.flags & O_APPEND) != 0 && inode != nullptr &&
-         write.range.offset != inode->attributes.size_bytes;
-}
-
 Task<Errno> WriteHandler::Write(fuse_req_t request, InodeNumber number, uint64_t offset,
                                 Buffer data, fuse_file_info file) {
   const ByteRange range = {offset, data.size()};
   const Transfer write = {GetThreadId(request), number, range, file, /*is_write=*/true};
-  if (IsAppendFromBeforePromotion(write)) co_return EROFS;
-  if (const Errno error = co_await context_.checker.CheckTransfer(write)) co_return error;
+  const bool is_permitted = context_.MayChangeFile(number);
   // Once fcntl(2) has cleared the O_DIRECT of open(2), as dd(1) does for its last block, the kernel
-  // would keep the whole pages of a write. It has locked the others.
-  if (write.UsesPageCache()) {
+  // would keep the whole pages of a write, and some kernels even of a refused one. It has locked
+  // the others.
+  if (write.UsesPageCache() && file.writepage == 0) {
     const ByteRange pages = ByteRange::FromBounds(AlignUp(offset, getpagesize()),
                                                   AlignDown(range.end(), getpagesize()));
     if (!pages.empty()) {
       if (const Errno error = co_await context_.notifier.DropPages(number, pages)) co_return error;
     }
   }
+  if (!is_permitted) co_return co_await RefuseChange(request, number, /*is_write=*/true);
+  if (const Errno error = co_await context_.checker.CheckTransfer(write)) co_return error;
   // No FUSE_FLUSH may follow: the kernel sends none when io_uring closes a direct descriptor.
-  if (!IsDurableOnReturn(file.flags) && context_.checker.MayBeIoUringWrite(write)) {
+  // The mode and the lease can change during WriteData, so a skipped check counts as true.
+  if (IsDurableOnReturn(file.flags) || context_.checker.MayBeIoUringWrite(write)) {
     file.flags |= O_DSYNC;
   }
+  const bool extends_file = IsBeyondEnd(number, range.end());
   if (const Errno error = co_await WriteData(request, number, offset, std::move(data), file)) {
     co_return error;
+  }
+  // Linux 6.12 keeps its size after an asynchronous call with O_DIRECT, and 6.9 after any call.
+  if (extends_file && files_.GetOpenFile(file.fh).passthrough_mode == PassthroughMode::kFull) {
+    if (const Errno error = co_await context_.notifier.RaiseSize(number, range.end()))
+      co_return error;
   }
   fuse_reply_write(request, range.length);
   co_return kReplied;
 }
 
+bool WriteHandler::IsBeyondEnd(InodeNumber number, uint64_t offset) const {
+  const Inode* inode = context_.GetMetadata().FindInode(number);
+  return inode != nullptr && offset > inode->attributes.size_bytes;
+}
+
 // With `direct_io`, the kernel sends no fsync for O_DSYNC, whose bit O_SYNC includes. A database
 // on shared storage expects its other nodes to see a write with O_DIRECT that has returned.
+// Without the lease, only the volume's reply shows whether the mount is fenced.
 bool WriteHandler::IsDurableOnReturn(int flags) const {
-  return !context_.writer->MayWriteBehind() || (flags & (O_DSYNC | O_DIRECT)) != 0;
+  return !context_.writer->MayWriteBehind() || (flags & (O_DSYNC | O_DIRECT)) != 0 ||
+         context_.writer->GetLease().GetRemainingTime() <= Duration();
 }
 
 Task<Errno> WriteHandler::WriteData(fuse_req_t request, InodeNumber number, uint64_t offset,
                                     Buffer data, fuse_file_info file) {
   if (data.empty()) co_return 0;
   if (const Errno error = co_await ClearSetIdBits(context_, request, number)) co_return error;
-  const Inode* inode = context_.GetMetadata().FindInode(number);
-  const bool extends_file = inode != nullptr && offset + data.size() > inode->attributes.size_bytes;
+  const bool extends_file = IsBeyondEnd(number, offset + data.size());
   const Task<Errno> write =
       context_.CancelIfKilled(request, context_.writer->Write(number, offset, std::move(data)));
   if (const Errno error = co_await write) co_return error;
@@ -133,7 +138,7 @@ Task<Errno> WriteHandler::Sync(fuse_req_t request, InodeNumber number, FileHandl
 
 Task<Errno> WriteHandler::SyncInode(InodeNumber number, bool includes_times) {
   synced_inode_ = number;
-  return includes_times ? context_.writer->SyncWithTimes(number) : context_.writer->Sync(number);
+  return context_.SyncInode(number, includes_times);
 }
 
 Task<Errno> WriteHandler::Flush(fuse_req_t /*request*/, InodeNumber number, FileHandle handle,

@@ -18,8 +18,9 @@ class WriteHandler {
   // Follows EnableWriteBehind, which takes effect only while no reader objects.
   Task<> RequestWriteBehind();
 
-  // A reader's answer to a change of a file's data or size.
+  // The answer to a change of a file's data or size, unless RequestContext::MayChangeFile.
   Task<Errno> RefuseChange(fuse_req_t request, InodeNumber number, bool is_write);
+  // Also for a write that must be refused.
   Task<Errno> Write(fuse_req_t request, InodeNumber number, uint64_t offset, Buffer data,
                     fuse_file_info file);
   // May copy only a prefix of `range`.
@@ -32,7 +33,7 @@ class WriteHandler {
   Task<Errno> Flush(fuse_req_t request, InodeNumber number, FileHandle handle, uint64_t lock_owner);
 
  private:
-  bool IsAppendFromBeforePromotion(const Transfer& write);
+  bool IsBeyondEnd(InodeNumber number, uint64_t offset) const;
   bool IsDurableOnReturn(int flags) const;
   // Writes, and syncs as the flags of `file` require.
   Task<Errno> WriteData(fuse_req_t request, InodeNumber number, uint64_t offset, Buffer data,

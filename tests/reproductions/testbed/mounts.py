@@ -3,8 +3,9 @@
 import contextlib
 import errno
 import os
+import subprocess
 from pathlib import Path
-from typing import Sequence
+from typing import Callable, Sequence
 
 import pytest
 
@@ -52,6 +53,18 @@ def start_reader(cluster: Cluster, has_passthrough: bool = True, launcher: Seque
     path, mount = start_mount(cluster, "reader", "--read-only", launcher=launcher)
     require_passthrough(mount)
     return path, mount
+
+
+def prepare_promotion(path: Path) -> Callable[[], None]:
+    """Return a function that promotes the mount, and starts no process. A new one would close its
+    inherited descriptors, which up to Linux 6.12 waits for any write to their files."""
+    def promote_mount() -> None:
+        process.communicate(b"\n")
+        assert process.returncode == 0
+
+    process = subprocess.Popen(["sh", "-c", 'read _ && exec "$@"', "sh", CLEAT, "promote", path],
+                               stdin=subprocess.PIPE)
+    return promote_mount
 
 
 def write_fragments(paths: Sequence[Path], fragment_count: int,

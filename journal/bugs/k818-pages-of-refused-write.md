@@ -1,0 +1,16 @@
+# K818: reads returned the bytes of a refused write
+
+**Found by** an independent test of the mount (model-run), on Linux 7.3. Linux 6.1 and 6.12 were not affected.
+
+**Symptom.** After `fcntl` had cleared the `O_DIRECT` of `open` and a write had been refused, `pread` and `sendfile` returned its bytes.
+
+**Cause.** The kernel marks a write's whole pages valid before it sends the request, and this one keeps them after an error. The mount dropped them only after its checks.
+
+**Fix.** It drops them first, on a reader too. Size notifications now have their own thread: one can wait for the partial page that the write has locked, so a shared thread would deadlock.
+
+**K855.** While the request is in progress, those pages are valid on every kernel, and a concurrent read gets them without a request. No mount can prevent that, so the guard now refuses
+every read through the page cache. That includes one at the end of the file, which returned 0. Without the guard, the bug remains.
+
+**Wrong guess.** That the pages also outlast a writer that is killed before the mount has received its request. The next read gave `EINVAL`.
+
+**Tests.** `test_cleared_direct_flag.py`, and `test_pending_write_is_not_read_from_page_cache` for the guard.

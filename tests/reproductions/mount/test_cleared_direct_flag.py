@@ -1,0 +1,105 @@
+"""Writes through the kernel's cache, by a descriptor whose O_DIRECT fcntl(2) has cleared."""
+
+import errno
+import fcntl
+import mmap
+import os
+import threading
+
+import pytest
+
+from harness.files import open_descriptor
+from harness.mount import WITHOUT_IO_URING_SUPPORT
+from testbed.cluster import start_cluster
+from testbed.mounts import create_file_system, start_mount, start_reader, write_and_sync
+from testbed.outcome import IS_CONTROL, check_outcome
+from testbed.processes import start_thread
+
+PAGE_OFFSET = 8192
+
+
+def try_transfer(function):
+    """Return the bytes that `function` has read, or None after EINVAL."""
+    try:
+        return function()
+    except OSError as error:
+        assert error.errno == errno.EINVAL
+        return None
+
+
+def send_to_memory_file(descriptor, offset):
+    target = os.memfd_create("target")
+    return os.pread(target, os.sendfile(target, descriptor, offset, 4), 0)
+
+
+@pytest.mark.parametrize("mount_name", ["reader", "writer"])
+def test_refused_write_is_read_from_page_cache(mount_name):
+    """K818: a descriptor whose O_DIRECT was cleared writes a whole memory page, which is refused:
+    with EROFS by a reader without passthrough, or as the first half of an atomic page by a writer
+    whose io_uring probe has failed. Control: the descriptor was opened without O_DIRECT."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, _ = start_mount(cluster, "writer", launcher=WITHOUT_IO_URING_SUPPORT)
+    write_and_sync(path / "table", b"o" * 16384)
+    if mount_name == "reader":
+        path, _ = start_reader(cluster, has_passthrough=False)
+    other_descriptor = os.open(path / "table", os.O_RDONLY)
+    descriptor = os.open(path / "table", os.O_RDWR | (0 if IS_CONTROL else os.O_DIRECT))
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
+    with open_descriptor(cluster.root / "source", os.O_RDWR | os.O_CREAT) as source:
+        os.write(source, b"N" * 8192)
+        buffer = mmap.mmap(source, 8192)
+        os.ftruncate(source, 4096)  # An access to the second page then faults.
+    with pytest.raises(OSError):
+        os.pwrite(descriptor, buffer, PAGE_OFFSET)
+    stored = os.pread(other_descriptor, 4, PAGE_OFFSET)
+    results = {"pread": try_transfer(lambda: os.pread(descriptor, 4, PAGE_OFFSET)),
+               "sendfile": try_transfer(lambda: send_to_memory_file(other_descriptor, PAGE_OFFSET))}
+    check_outcome(set(results.values()) <= {stored, None},
+                  f"expected the stored bytes {stored!r} or EINVAL; got {results}")
+
+
+@pytest.mark.parametrize("buffer_count", [1, 2])
+def test_unaligned_append_is_short_after_clearing_direct_flag(buffer_count):
+    """K815: appends of 4, 8 and 16 KiB to a file of 100 bytes. The launcher fails the io_uring
+    probe, as Linux 6.1 does. Control: the descriptor was opened without O_DIRECT."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    path, _ = start_mount(cluster, "writer", launcher=WITHOUT_IO_URING_SUPPORT)
+    descriptor = os.open(path / "log",
+                         os.O_WRONLY | os.O_CREAT | (0 if IS_CONTROL else os.O_DIRECT))
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND)
+    os.write(descriptor, bytes(100))
+    lengths = [4096, 8192, 16384, 4096]
+    written_counts = [os.writev(descriptor, [b"x" * (length // buffer_count)] * buffer_count)
+                      if buffer_count > 1 else os.write(descriptor, b"x" * length)
+                      for length in lengths]
+    check_outcome(written_counts == lengths,
+                  f"expected {lengths} written bytes; got {written_counts}")
+    assert (path / "log").read_bytes() == bytes(100) + b"x" * sum(lengths)
+
+
+def test_refused_writes_do_not_block_size_updates():
+    """K818: a size notification waits for the page that a refused write has locked, so that write's
+    own notification must not wait for it."""
+    def repeat_refused_writes():
+        while not is_finished.is_set():
+            with pytest.raises(OSError) as failure:
+                os.pwrite(descriptor, b"N" * (4096 + 100), 0)
+            assert failure.value.errno == errno.EROFS
+
+    cluster = start_cluster()
+    create_file_system(cluster)
+    writer_path, _ = start_mount(cluster, "writer")
+    write_and_sync(writer_path / "log", b"o" * 4096)
+    path, _ = start_reader(cluster, has_passthrough=False)
+    descriptor = os.open(path / "log", os.O_RDWR | os.O_DIRECT)
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
+    is_finished = threading.Event()
+    thread = start_thread(repeat_refused_writes)
+    for size_bytes in range(4097, 4197):
+        write_and_sync(writer_path / "log", b"o", size_bytes - 1)
+        assert (path / "log").stat().st_size == size_bytes
+    assert thread.is_alive()
+    is_finished.set()
+    thread.join()
