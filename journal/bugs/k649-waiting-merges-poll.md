@@ -1,4 +1,4 @@
-# K649: waiting merges saturated their shard
+# K649: waiting merges saturated their shard (narrowed, still open)
 
 **Found by** an independent test of storms (model-run).
 
@@ -10,5 +10,8 @@
 while the member is silent. New epochs had also let the other member try, so the leader now asks for a handover if only that one reaches the third.
 
 **Cost.** A waiting chunk still has that poll, and an entry in each heartbeat.
+
+**What remains.** On a machine with a load average near 100 on 32 cores, the test passed four times, and then stalled twice, for 34.9 and 16.0 s. In the first of those, thousands of chunks released their first epoch with
+"recovery makes no progress". The likely cause is the first round of seals, grants and reports of all chunks at once, which has no order or limit. That was not profiled. The test is marked as intermittent.
 
 **Tests.** `WitnessTest.WaitingMergeKeepsItsEpochAndSendsNoSeals` and `MemberThatReachesTheThirdOneTakesTheMerge`, and `test_waiting_merges_starve_other_volume` with real processes.
