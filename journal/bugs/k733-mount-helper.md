@@ -13,7 +13,7 @@
 
 **Rejected.** Taking the last component of the path. Through a symbolic link, that could name and fence another volume.
 
-**Left.** A signal to `mount` alone, and not to its process group, does not cancel the helper. Without root, `noexec` only gives a warning.
+**Left.** Without root, `noexec` only gives a warning.
 
 **Cost.** A daemon in the foreground outlives its terminal.
 
