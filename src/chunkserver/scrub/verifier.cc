@@ -70,7 +70,7 @@ Task<Result<Verifier::Step>> Verifier::CompareRange(SnapshotSelector snapshot, B
     RecordDifference(snapshot.id, range, is_unrepaired);
   }
   for (std::string& finding : step.findings) {
-    if (snapshot.id != 0) finding = MakeSnapshotFindingPrefix(snapshot.id) + finding;
+    if (snapshot.id != 0) finding.insert(0, MakeSnapshotFindingPrefix(snapshot.id));
     spdlog::error("chunk {}: {}", replica_.GetChunk(), finding);
   }
   co_return step;
