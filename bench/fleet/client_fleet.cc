@@ -58,6 +58,8 @@ class ClientFleet {
          {"read_count", statistics.read_count},
          {"error_count", statistics.error_count},
          {"first_error", statistics.first_error},
+         {"wrong_read_count", statistics.wrong_read_count},
+         {"first_wrong_read", statistics.first_wrong_read},
          {"longest_latency_s", ConvertToSeconds(statistics.longest_latency)},
          {"last_write_stall_end_s",
           ConvertToSeconds(statistics.last_write_stall_end.time_since_epoch())},

@@ -68,21 +68,27 @@ class ClientProcess:
         if not line:
             raise BenchmarkError(f"a client process exited with status {self._process.wait()}")
         response: dict[str, Any] = json.loads(line)
-        if response["error_count"] > 0:
-            raise BenchmarkError(f"{response['error_count']} requests failed or returned wrong "
-                                 f"data; the first: {response['first_error']}")
         return response
 
 
 def run_client_command(processes: Sequence[ClientProcess], command: str,
                        **arguments: object) -> dict[str, Any]:
     """Runs the command in all processes at once. Returns the maximum of each time in their
-    responses, and the sum of each count."""
+    responses, and the sum of each count. Raises BenchmarkError if a request failed, or a read
+    returned wrong data."""
     for process in processes:
         process.send_command(command, **arguments)
     responses = [process.receive_response() for process in processes]
     combined = {}
-    for key in responses[0].keys() - {"first_error"}:
+    for key in responses[0]:
         values = [response[key] for response in responses]
-        combined[key] = max(values) if key.endswith("_s") else sum(values)
+        if key.startswith("first_"):
+            combined[key] = next(filter(None, values), "none")
+        else:
+            combined[key] = max(values) if key.endswith("_s") else sum(values)
+    if combined["wrong_read_count"] or combined["error_count"]:
+        raise BenchmarkError(
+            f"{combined['wrong_read_count']} reads returned wrong data (the first: "
+            f"{combined['first_wrong_read']}), and {combined['error_count']} requests failed or "
+            f"timed out (the first: {combined['first_error']})")
     return combined

@@ -106,8 +106,8 @@ Task<> VolumeLoad::ReadChunk(Volume& volume, uint64_t chunk_index) {
   const uint64_t min_version = state.min_version;
   const Instant start_time = runtime_.clock.Now();
   const Result<Buffer> data = co_await volume.Read({chunk_index * kChunkBytes, kRegisterBytes});
-  Status status = data.status();
-  if (status.ok()) {
+  Status status;  // Of the contents.
+  if (data.ok()) {
     std::string_view bytes = data->view();
     const uint64_t version = *ConsumeStruct<uint64_t>(bytes);
     if (version < min_version || version > state.issued_version) {
@@ -125,8 +125,11 @@ Task<> VolumeLoad::ReadChunk(Volume& volume, uint64_t chunk_index) {
       state.min_version = std::max(state.min_version, version);
     }
   }
+  if (!status.ok() && statistics_.wrong_read_count++ == 0) {
+    statistics_.first_wrong_read = fmt::format("volume {}: {}", name_, status);
+  }
   ++statistics_.read_count;
-  RecordCompletion(start_time, status);
+  RecordCompletion(start_time, data.status());
 }
 
 uint64_t VolumeLoad::GetPatternKey(uint64_t chunk_index, uint64_t version) const {

@@ -11,8 +11,10 @@ namespace cleat {
 struct LoadStatistics {
   uint64_t write_count = 0;
   uint64_t read_count = 0;
-  uint64_t error_count = 0;  // Failed requests and wrong answers.
+  uint64_t error_count = 0;  // Failed requests, such as timeouts.
   std::string first_error;
+  uint64_t wrong_read_count = 0;
+  std::string first_wrong_read;
   Duration longest_latency{};
   // When the last request, and the last write, that took over a second completed.
   Instant last_stall_end;
