@@ -37,8 +37,8 @@ struct NodeSession {
   uint64_t declared_lost_sequence = 0;     // `sequence` when it was last declared lost.
   bool has_complete_report = false;
   bool was_up = false;
-  // A client has reported one of its chunks as stalled, and a peer has relayed each heartbeat
-  // since.
+  // A client has reported one of its chunks as stalled, or the leader has had to call it as a
+  // primary, and a peer has relayed each heartbeat since.
   bool has_stalled_chunk = false;
   bool is_relayed_by_peer = false;       // Its last heartbeat was.
   bool is_notified = false;              // It was asked for a heartbeat that has not arrived yet.

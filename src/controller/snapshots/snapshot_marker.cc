@@ -96,9 +96,10 @@ bool SnapshotMarker::SendMarkers(const VolumeState& volume) {
                                 : 0;
     if (round_.marked_epochs[index] >= std::max<Epoch>(min_epoch, 1)) continue;
     if (std::exchange(is_complete, false)) awaited_chunk_index_ = index;
-    const NodeState* primary = chunk.GetPrimary();
-    if (primary == nullptr || !primary->session.channel || round_.calls[primary->id].IsRunning())
-      continue;
+    NodeState* primary = chunk.GetPrimary();
+    if (primary == nullptr) continue;
+    primary->session.has_stalled_chunk = true;  // One that no call reaches then hands over.
+    if (!primary->session.channel || round_.calls[primary->id].IsRunning()) continue;
     (*requests[primary->id].mutable_chunk_epochs())[index] = chunk.record.epoch;
   }
   for (auto& [node, request] : requests) {

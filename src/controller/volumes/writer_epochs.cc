@@ -29,7 +29,10 @@ Task<Result<WriterEpoch>> QueryWriterEpoch(LeaderContext& context, ChunkId id) {
   const ChunkState* chunk = context.state.FindChunk(id);
   const Status unavailable(StatusCode::kUnavailable,
                            "chunk {} has not told its writer epoch; see `cleat status`", id.index);
-  if (chunk == nullptr || !chunk->IsStored() || !IsServing(*chunk)) co_return unavailable;
+  if (chunk == nullptr || !chunk->IsStored()) co_return unavailable;
+  // A primary that no call reaches then hands over.
+  if (NodeState* primary = chunk->GetPrimary()) primary->session.has_stalled_chunk = true;
+  if (!IsServing(*chunk)) co_return unavailable;
   const ChunkRecord record = chunk->record;
   proto::ReplicaLogsRequest request;
   request.set_volume_id(id.volume.value);
