@@ -35,6 +35,15 @@ Packet<proto::RelayedMessage> MakeClosingPacket(uint64_t connection_id) {
   return packet;
 }
 
+void RefuseMessage(const std::shared_ptr<Channel>& channel, const Message& message) {
+  std::string_view header = message.header.view();
+  const std::optional<Envelope> envelope = ConsumeStruct<Envelope>(header);
+  if (!envelope || envelope->kind != MessageKind::kRequest) return;
+  Responder(channel, *envelope)
+      .SendStatus({StatusCode::kUnavailable, "credential {:016x} sends too many requests",
+                   channel->GetPeer().credential_id});
+}
+
 }  // namespace
 
 class LeaderRelay::RelayedChannel final : public Channel {
@@ -96,6 +105,9 @@ void LeaderRelay::SetLeader(const std::string& address, uint64_t cluster_id) {
 }
 
 void LeaderRelay::HandleMessage(const std::shared_ptr<Channel>& channel, Message message) {
+  if (!client_rates_.TryAdmit(channel->GetPeer(), message.header.size(), runtime_.clock.Now())) {
+    return RefuseMessage(channel, message);
+  }
   if (!ShouldRelay(*channel, message)) return rpc_.HandleMessage(channel, std::move(message));
   CLEAT_COVER("message_relayed_to_leader");
   const auto [entry, is_new] = connection_ids_.try_emplace(channel.get());

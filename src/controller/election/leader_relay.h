@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "controller/election/client_rate_limiter.h"
 #include "rpc/relay_selector.h"
 
 namespace cleat {
@@ -45,6 +46,7 @@ class LeaderRelay final : public MessageReceiver {
 
   Runtime& runtime_;
   Rpc& rpc_;
+  ClientRateLimiter client_rates_;
   Callback<uint64_t()> get_led_cluster_id_;
 
   Endpoint leader_endpoint_;

@@ -9,10 +9,11 @@ from testbed.cluster import start_cluster
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import start_thread
 from testbed.rpc_client import RpcConnection, encode_field, issue_credential
-from testbed.timing import measure_call
+from testbed.timing import measure_call, poll_until
 
 REPORT_USE_METHOD = 75
 CHARGE_METHOD = 6
+GET_ROUTES_METHOD = 71
 NOT_LEADER_STATUS = 15
 STALL_BOUND_S = 15
 
@@ -82,3 +83,33 @@ def test_revoked_reader_does_not_stall_writer():
     check_outcome(longest_s < STALL_BOUND_S, f"""expected each write within {STALL_BOUND_S} s; the
                   longest took {longest_s:.1f} s, and the last gave {status[:200]}; is_healthy is
                   {cluster.is_healthy()}""")
+
+
+def test_reader_floods_controller_with_large_requests():
+    """K860: trigger: a reader's credential sends requests for routes of 16 MB, each with 5 million
+    empty entries, on 16 connections. Control: they have one entry."""
+    cluster = start_cluster("--controllers", "1")
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    bundle = issue_credential(cluster, "reader", "db")
+    request = (encode_field(1, cluster.get_volume_id())
+               + encode_field(140, b"") * (1 if IS_CONTROL else 5_300_000))
+    port, deadline, accepted_counts = cluster.get_port("controller-1"), time.monotonic() + 8, []
+
+    def send_requests():
+        connection, accepted_count = RpcConnection(bundle, port, timeout_s=60), 0
+        with contextlib.suppress(OSError, struct.error):
+            while time.monotonic() < deadline:
+                accepted_count += connection.call_method(GET_ROUTES_METHOD, request)[0] == 0
+                time.sleep(0.5)
+        accepted_counts.append(accepted_count)
+
+    start_time = time.monotonic()
+    for _ in range(16):
+        start_thread(send_requests)
+    assert poll_until(lambda: len(accepted_counts) == 16, 120)
+    duration_s, accepted_bytes = time.monotonic() - start_time, sum(accepted_counts) * len(request)
+    assert accepted_bytes > 0
+    check_outcome(accepted_bytes <= 24e6 + 2e6 * duration_s,
+                  f"expected the controller to parse at most 24 MB, and 2 MB a second; it took"
+                  f" {accepted_bytes / 1e6:.0f} MB in {duration_s:.0f} s")
