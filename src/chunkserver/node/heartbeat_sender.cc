@@ -21,14 +21,17 @@ Task<Result<proto::HeartbeatResponse>> HeartbeatSender::SendHeartbeat(
     CloseRelay();
     co_return response.status();
   }
+  const bool has_relay_path = relay_ && !relay_probe_.IsRunning();
   auto response = co_await context_.controllers.CallOnce(kHeartbeat, std::move(request), timeout);
+  reaches_standby_ |= response.status().code() == StatusCode::kNotLeader;
+  if (has_relay_path) ++direct_attempt_count_;
   // Until its first assignment, a node has the peers as the fallback of its ControllerClient.
   if (response.ok() || context_.applied_version == 0) {
     CloseRelay();
   } else if (!relay_) {
     relay_ = std::make_shared<StartupRelayChannel>(context_);
     relay_probe_ = WaitForRelayPath();
-  } else if (!relay_probe_.IsRunning()) {
+  } else if (!relay_probe_.IsRunning() && !MayFindLeader()) {
     CLEAT_COVER("heartbeats_relayed_by_peer");
     spdlog::warn("heartbeats are failing, and now go through a peer: {}", response.status());
     direct_probe_ = WaitForDirectPath();
@@ -38,6 +41,11 @@ Task<Result<proto::HeartbeatResponse>> HeartbeatSender::SendHeartbeat(
 
 void HeartbeatSender::AddPeer(const std::shared_ptr<Channel>& peer) {
   if (relay_) relay_->AddPeer(peer);
+}
+
+// After an election, a peer may find the new leader first.
+bool HeartbeatSender::MayFindLeader() const {
+  return reaches_standby_ && direct_attempt_count_ < context_.controllers.GetControllerCount();
 }
 
 // No process has its boot count, so the leader answers kNotFound. A standby counts it as a refused
@@ -75,6 +83,8 @@ void HeartbeatSender::CloseRelay() {
   direct_probe_ = {};
   relay_probe_ = {};
   relay_ = nullptr;
+  reaches_standby_ = false;
+  direct_attempt_count_ = 0;
 }
 
 }  // namespace cleat

@@ -23,6 +23,7 @@ class HeartbeatSender {
   }
 
  private:
+  bool MayFindLeader() const;
   proto::HeartbeatRequest BuildProbe() const;
   Task<> WaitForRelayPath();
   Task<> WaitForDirectPath();
@@ -30,6 +31,8 @@ class HeartbeatSender {
 
   NodeContext& context_;
   std::shared_ptr<StartupRelayChannel> relay_;  // Null while the direct path works.
+  bool reaches_standby_ = false;                // One has answered since the direct path failed.
+  size_t direct_attempt_count_ = 0;             // Since `relay_probe_` succeeded.
   Task<> relay_probe_;
   Task<> direct_probe_;
 };
