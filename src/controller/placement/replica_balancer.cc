@@ -27,6 +27,18 @@ bool HasQueuedRepairs(const NodeState* node) {
   return std::ranges::any_of(node->repair_queues, [](auto& queue) { return !queue.empty(); });
 }
 
+// Whether `node` may hold a relative of the cloned replica of `chunk`, with which that shares
+// blocks.
+bool MayShareBlocks(ClusterState& state, ChunkId chunk, const NodeState& node) {
+  const uint64_t root_id = state.FindVolume(chunk.volume)->record.clone_root_id();
+  return root_id == 0 || std::ranges::any_of(state.GetVolumesByName(), [&](const auto& entry) {
+           const VolumeId id = entry.second->GetId();
+           return id != chunk.volume &&
+                  (id.value == root_id || entry.second->record.clone_root_id() == root_id) &&
+                  node.chunks.contains({id, chunk.index});
+         });
+}
+
 }  // namespace
 
 bool ReplicaBalancer::MoveReplicas() {
@@ -86,7 +98,10 @@ bool ReplicaBalancer::MoveReplica(ChunkState& chunk, NodeState& source) {
   const auto index =
       static_cast<uint8_t>(std::ranges::find(chunk.nodes, &source) - chunk.nodes.begin());
   // Moving a clone would copy the blocks that it shares, and free none of them.
-  if (!source.is_slow && chunk.record.replicas[index].IsCloned()) return false;
+  if (!source.is_slow && chunk.record.replicas[index].IsCloned() &&
+      MayShareBlocks(context_.state, chunk.record.chunk, source)) {
+    return false;
+  }
   // A slow node's own replica may lag.
   const bool is_movable = source.is_slow ? IsChunkUndisturbed(context_, chunk) &&
                                                chunk.damage_level == proto::NO_DAMAGE &&

@@ -105,6 +105,8 @@ Task<Result<VolumeId>> CloneService::StoreClone(const proto::CloneVolumeRequest&
   std::vector<proto::VolumeRecord> clones(1, MakeVolumeRecord(id, creation));
   clones.front().mutable_clone_source()->set_volume_id(source->GetId().value);
   clones.front().mutable_clone_source()->set_snapshot_id(snapshot.snapshot_id());
+  const uint64_t root_id = source->record.clone_root_id();
+  clones.front().set_clone_root_id(root_id != 0 ? root_id : source->GetId().value);
   spdlog::info("cloning {}@{} as volume {} with ID {}", request.volume_name(),
                request.snapshot_name(), request.clone_name(), id);
   co_await context_.writer.CreateVolumes(std::move(cluster), clones);
