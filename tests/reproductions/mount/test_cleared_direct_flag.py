@@ -1,5 +1,6 @@
 """Writes through the kernel's cache, by a descriptor whose O_DIRECT fcntl(2) has cleared."""
 
+import concurrent.futures
 import errno
 import fcntl
 import mmap
@@ -11,9 +12,10 @@ import pytest
 from harness.files import open_descriptor
 from harness.mount import WITHOUT_IO_URING_SUPPORT
 from testbed.cluster import start_cluster
-from testbed.mounts import create_file_system, start_mount, start_reader, write_and_sync
+from testbed.mounts import (create_file_system, start_mount, start_reader,
+                            wait_until_blocked_on_mount, write_and_sync)
 from testbed.outcome import IS_CONTROL, check_outcome
-from testbed.processes import start_thread
+from testbed.processes import pause_processes, resume_processes, start_thread
 
 PAGE_OFFSET = 8192
 
@@ -103,3 +105,26 @@ def test_refused_writes_do_not_block_size_updates():
     assert thread.is_alive()
     is_finished.set()
     thread.join()
+
+
+def test_pending_write_is_read_from_page_cache():
+    """K855: without the guard, sendfile(2) reads a page of a paused reader beside a write through
+    such a descriptor, which will be refused. Control: the descriptor had no O_DIRECT."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    write_and_sync(start_mount(cluster, "writer")[0] / "table", b"o" * 16384)
+    path, mount = start_reader(cluster, has_passthrough=False)
+    descriptor = os.open(path / "table", os.O_RDWR | (0 if IS_CONTROL else os.O_DIRECT))
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
+    with pytest.raises(OSError):
+        os.pwrite(descriptor, b"N", 0)  # The first write asks for extended attributes.
+    pool = concurrent.futures.ThreadPoolExecutor()
+    pause_processes([mount.pid])
+    write = pool.submit(os.pwrite, descriptor, b"N" * 4096, 0)
+    wait_until_blocked_on_mount(os.getpid())
+    read = pool.submit(try_transfer, lambda: send_to_memory_file(descriptor, 0))
+    concurrent.futures.wait([read], timeout=10)
+    resume_processes([mount.pid])
+    assert write.exception().errno == errno.EROFS
+    check_outcome(read.result() in (b"oooo", None),
+                  f"expected b'oooo' or EINVAL; got {read.result()}")
