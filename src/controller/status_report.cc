@@ -301,6 +301,10 @@ std::string DescribeFault(const LeaderContext& context, const NodeState& node, s
         "or raise its limit",
         stats.exhausted_resource());
   }
+  if (stats.is_state_blocking_writes()) {
+    return "has a log that the state of its replicas fills, so large writes wait; delete snapshots "
+           "or volumes, or drain the node and give it a larger log_size";
+  }
   if (node.IsFull()) {
     return fmt::format("has a full disk ({} MiB available); free space or add nodes",
                        stats.available_bytes() / kMiB);

@@ -121,6 +121,15 @@ void BlockTransfer::UpdateCopyGrowth() {
 
 Task<Status> BlockTransfer::AbortCopy() { return owner_.Detach(SetCopyTarget(std::nullopt)); }
 
+SnapshotTable BlockTransfer::BuildSnapshotTable() const {
+  return checkpoints_.BuildSnapshotTable();
+}
+
+Task<Status> BlockTransfer::ApplyDeletions(const SnapshotTable& snapshots) {
+  if (!layers_.MarkDeletedLayers(snapshots)) return MakeCompletedTask(Status());
+  return metadata_.SaveNext(/*is_requested=*/false);
+}
+
 Task<Status> BlockTransfer::SetCopyTarget(std::optional<Checkpoint> target) {
   ReplicaMetadata& next = metadata_.GetNext();
   const ReplicaImage::Lock lock = co_await image_.AcquireLock();

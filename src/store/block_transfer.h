@@ -67,6 +67,10 @@ class BlockTransfer {
   // freezes them, and the copy continues from offset zero (Y3). Otherwise it installs the target as
   // the checkpoint.
   Task<Status> FinishCopy();
+  // See CheckpointWriter::BuildSnapshotTable.
+  SnapshotTable BuildSnapshotTable() const;
+  // Frees the layers of the snapshots that are deleted in `snapshots`, a source's result of that.
+  Task<Status> ApplyDeletions(const SnapshotTable& snapshots);
   // Ends the copy, if any, without installing its target. `image_valid_at` stays.
   Task<Status> AbortCopy();
 

@@ -36,7 +36,13 @@ std::shared_ptr<CheckpointSource> Checkpointer::GetSharedPointer() {
   return {owner_.shared_from_this(), static_cast<CheckpointSource*>(this)};
 }
 
-void Checkpointer::UpdateSchedule() { context_.scheduler.Update(*this); }
+bool Checkpointer::IsAtCut() const { return !writer_.FindNextCut().IsEmpty(); }
+
+void Checkpointer::UpdateSchedule() {
+  const Seq deletion_seq = records_.GetLastDeletionSeq();
+  if (std::exchange(applied_deletion_seq_, deletion_seq) != deletion_seq) writer_.ApplyDeletions();
+  context_.scheduler.Update(*this);
+}
 
 void Checkpointer::SetStableSeq(Seq seq) {
   writer_.SetStableEpoch(metadata_.GetNext().sealed_epoch);

@@ -35,7 +35,7 @@ class Checkpointer final : private CheckpointSource {
 
   // ---- Only for the store
 
-  // See CheckpointScheduler::Update.
+  // See CheckpointScheduler::Update and CheckpointWriter::ApplyDeletions.
   void UpdateSchedule();
 
  private:
@@ -43,6 +43,7 @@ class Checkpointer final : private CheckpointSource {
   uint64_t GetImageId() const override;
   Need GetCheckpointNeed() const override;
   uint64_t GetLogCharge() const override;
+  bool IsAtCut() const override;
   void OverrideRetention() override;
   void RequireDiscards() override;
   Task<Status> RunCheckpoint(uint64_t max_charge, bool is_retry) override;
@@ -60,6 +61,7 @@ class Checkpointer final : private CheckpointSource {
   RecordSpiller& spiller_;
   Seq retained_seq_ = UINT64_MAX;
   Seq required_seq_ = 0;  // Checkpoint through it without delay.
+  Seq applied_deletion_seq_ = 0;
   uint64_t failed_checkpoint_count_ = 0;
 };
 

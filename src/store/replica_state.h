@@ -36,8 +36,9 @@ struct ReplicaState : DamageState {
   // Every seq through this one is checkpointed, at or below the floor, or live and durable.
   Seq contiguous_seq = 0;
   std::optional<CopyProgress> copy;
-  uint64_t allocated_bytes = 0;  // Of all layers.
-  SnapshotId frozen_id = 0;      // Each snapshot through this ID is in a layer, or deleted.
+  uint64_t allocated_bytes = 0;    // Of all layers.
+  uint64_t layer_table_bytes = 0;  // The table pages of the frozen ones, which that omits.
+  SnapshotId frozen_id = 0;        // Each snapshot through this ID is in a layer, or deleted.
   Seq last_cut_seq =
       0;               // The last record in any layer's snapshots. A copy may put it above the log.
   Seq copied_seq = 0;  // A copy needs only the blocks that changed after this seq.
@@ -49,6 +50,10 @@ struct Checkpoint {
   Seq seq = 0;
   RequestTable request_table;
 };
+
+// K292. The ReplicaHints::scrub_time of an image that had version 1, until its next scrub has
+// ended. Its file may be another member's, which only a comparison with a peer shows.
+inline constexpr int64_t kUnverifiedScrubTime = 1;
 
 // What the store keeps for a replica's roles. A restart may return an earlier value.
 struct ReplicaHints {

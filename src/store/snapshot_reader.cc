@@ -15,6 +15,8 @@ namespace {
 
 // At most 8,192 runs.
 constexpr uint64_t kMaxListedDataBytes = 32 * kMiB;
+// A read without the layer scans the replica's records, so it first waits this long for the layer.
+constexpr Duration kMaxCutWait = 100ms;
 
 void AppendChange(std::vector<SnapshotChanges::Run>& runs, const BlockRun& run) {
   if (!runs.empty() && runs.back().range.end() == run.range.offset &&
@@ -48,15 +50,19 @@ std::vector<SnapshotId> SnapshotReader::ListSnapshots() const {
   return ids;
 }
 
-Task<Status> SnapshotReader::WaitForCut(SnapshotId id) {
-  const LayerList& layers = metadata_.GetNext().layers;
-  CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
-  if (id <= layers.frozen_id) co_return Status();
+std::optional<Seq> SnapshotReader::FindFinalCut(SnapshotId id) const {
   std::optional<Seq> cut_seq;
   records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
     if (!cut_seq && record->header.snapshot_id >= id) cut_seq = record->header.seq;
   });
-  if (cut_seq && *cut_seq <= records_.GetFinalSeq()) {
+  return cut_seq <= records_.GetFinalSeq() ? cut_seq : std::nullopt;
+}
+
+Task<Status> SnapshotReader::WaitForCut(SnapshotId id) {
+  const LayerList& layers = metadata_.GetNext().layers;
+  CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
+  if (id <= layers.frozen_id) co_return Status();
+  if (const std::optional<Seq> cut_seq = FindFinalCut(id)) {
     CLEAT_CO_RETURN_IF_ERROR(co_await checkpointer_.CheckpointThrough(*cut_seq));
   }
   if (id <= layers.frozen_id) co_return metadata_.CheckUsable();
@@ -77,7 +83,10 @@ Task<Result<Buffer>> SnapshotReader::Read(SnapshotId id, ByteRange range, WorkCl
 Task<Result<Buffer>> SnapshotReader::ReadLayer(SnapshotId id, ByteRange range,
                                                WorkClass work_class) {
   CLEAT_CO_RETURN_IF_ERROR(ValidateChunkRange(range));
-  CLEAT_CO_RETURN_IF_ERROR(co_await WaitForCut(id));
+  const Task<Status> cut = WaitForCut(id);
+  co_await WaitWithTimeout(image_.GetBlocks().GetClock(), cut, kMaxCutWait);
+  if (auto bytes = co_await ReadBeforeCut(id, range, work_class)) co_return *std::move(bytes);
+  CLEAT_CO_RETURN_IF_ERROR(co_await cut);
   CLEAT_CO_ASSIGN_OR_RETURN(const Layer layer, FindLayer(id));
   if (range.empty()) co_return Buffer();
   const OperationBarrier::Token token = image_.BeginRead();
@@ -85,6 +94,28 @@ Task<Result<Buffer>> SnapshotReader::ReadLayer(SnapshotId id, ByteRange range,
   CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes read, co_await view.Read(range));
   CLEAT_CO_RETURN_IF_ERROR(damage_.CheckRead(read.corrupt_ranges));
   co_return std::move(read.bytes);
+}
+
+Task<std::optional<Buffer>> SnapshotReader::ReadBeforeCut(SnapshotId id, ByteRange range,
+                                                          WorkClass work_class) {
+  const ReplicaMetadata& next = metadata_.GetNext();
+  if (id <= next.layers.frozen_id || range.empty() || !metadata_.CheckUsable().ok()) {
+    co_return std::nullopt;
+  }
+  const std::optional<Seq> cut_seq = FindFinalCut(id);
+  if (!cut_seq || next.copy_target || next.floor.seq != 0 ||
+      *cut_seq <= std::max({image_.GetSeq(), next.checkpoint.seq, next.image_valid_at})) {
+    co_return std::nullopt;
+  }
+  const OperationBarrier::Token token = image_.BeginRead();
+  CheckpointOverlay overlay;
+  if (!(co_await image_.CollectOverlay(range, *cut_seq - 1, overlay)).ok()) co_return std::nullopt;
+  const ChunkView view =
+      image_.MakeView(overlay.extents, {work_class, metadata_.GetChunk().volume});
+  Result<VerifiedBytes> read = co_await view.Read(range);
+  if (!read.ok() || !damage_.CheckRead(read->corrupt_ranges).ok()) co_return std::nullopt;
+  CLEAT_COVER("store_read_snapshot_before_its_checkpoint");
+  co_return std::move(read->bytes);
 }
 
 ByteRange SnapshotReader::ClipToDataBytes(ByteRange range, uint64_t max_data_bytes) const {

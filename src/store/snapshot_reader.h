@@ -46,6 +46,11 @@ class SnapshotReader {
   Task<Status> WaitForCut(SnapshotId id);
 
  private:
+  // Returns the seq of the first record after snapshot `id`, if that record is final.
+  std::optional<Seq> FindFinalCut(SnapshotId id) const;
+  // Overlays the records before the cut on the head, for a checkpoint that is late or lacks space.
+  // Returns nothing if the snapshot is frozen, or if the head cannot provide it.
+  Task<std::optional<Buffer>> ReadBeforeCut(SnapshotId id, ByteRange range, WorkClass work_class);
   Result<Layer> FindLayer(SnapshotId id) const;
   Task<Result<Buffer>> ReadLayer(SnapshotId id, ByteRange range, WorkClass work_class);
   Task<Result<SnapshotChanges>> ScanLayers(SnapshotId id, SnapshotId base_id, ByteRange range,

@@ -12,6 +12,7 @@
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "store/image/image_id.h"
+#include "store/layers/shared_layer_reclaimer.h"
 #include "store/log/log_scrubber.h"
 #include "store/replica/admission_control.h"
 #include "store/replica/local_replica.h"
@@ -24,6 +25,7 @@ namespace {
 // different bounds for one cut, and rounding gives them the same checkpoint.
 // Shared layers are not merged, and each is listed in the metadata entries.
 constexpr size_t kMaxCloneLayers = 1024;
+constexpr uint64_t kMinReplicaStateBytes = 256;
 
 std::string GetFilePrefix(uint64_t shard_index) {
   return fmt::format("{}{}-", kStoreFilePrefix, shard_index);
@@ -126,6 +128,7 @@ class LocalStore final : public Store {
   ReplicaContext context_;
   AdmissionControl admission_{context_};
   absl::btree_map<ChunkId, std::shared_ptr<LocalReplica>> replicas_;
+  SharedLayerReclaimer shared_layers_{context_, replicas_};
   std::vector<std::string> unusable_files_;  // Overflow files that recovery found no entries in.
   uint64_t last_image_id_;
   ChunkId last_checked_chunk_;
@@ -347,13 +350,22 @@ Task<Status> LocalStore::AddClone(std::shared_ptr<LocalReplica> source, Snapshot
                      base.layers.frozen.size(), kMaxCloneLayers);
   }
   const Seq seq = AlignUp(base.cut_seq + 1, kCloneSeqAlignment);
-  CLEAT_CO_ASSIGN_OR_RETURN(const auto clone, AddReplica({.chunk = chunk,
-                                                          .started_epoch = kCloneEpoch,
-                                                          .started_last_seq = seq,
-                                                          .checkpoint = {seq, RequestTable()},
-                                                          .stable_epoch = kCloneEpoch,
-                                                          .layers = base.layers},
-                                                         replica_id));
+  const ReplicaMetadata metadata{.chunk = chunk,
+                                 .started_epoch = kCloneEpoch,
+                                 .started_last_seq = seq,
+                                 .checkpoint = {seq, RequestTable()},
+                                 .stable_epoch = kCloneEpoch,
+                                 .layers = base.layers};
+  const LogLimits& limits = log_.GetLimits();
+  if (context_.metadata_charge + limits.GetCharge(EncodeDescriptor(metadata).size()) >
+      limits.GetMaxMetadataCharge()) {
+    co_return Status(
+        StatusCode::kNoSpace,
+        "a log of {} bytes has no room for the state of a clone with {} layers; delete "
+        "snapshots or clones, or use a larger log_size",
+        limits.capacity_bytes + kSuperblockBytes, base.layers.frozen.size());
+  }
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto clone, AddReplica(metadata, replica_id));
   for (const Layer& layer : base.layers.frozen) {
     clone->GetImageStack()
         .GetImage(layer.number)
@@ -394,6 +406,9 @@ uint64_t LocalStore::GetCreationVersion(ChunkId chunk) const {
 
 StoreStats LocalStore::GetStats() const {
   const Duration write_latency = log_.GetWriteLatency();
+  const LogLimits& limits = log_.GetLimits();
+  const uint64_t max_charge = limits.GetMaxMetadataCharge();
+  const uint64_t free_charge = max_charge - std::min(max_charge, context_.metadata_charge);
   return {.position = log_.GetRequestedPosition(),
           .log_used_bytes = log_.GetLiveBytes(),
           .queued_bytes = log_.GetQueuedBytes(),
@@ -405,8 +420,14 @@ StoreStats LocalStore::GetStats() const {
           .log_bytes_written = log_.GetWrittenBytes(),
           .image_bytes_written = images_.written_bytes,
           .cached_table_bytes = images_.pages.GetEntryCount() * kBlockBytes,
-          .max_payload_bytes = log_.GetLimits().max_payload_bytes,
-          .max_replica_count = log_.GetLimits().GetMaxReplicaCount(),
+          .max_payload_bytes = limits.max_payload_bytes,
+          .max_replica_count =
+              std::min(limits.GetMaxReplicaCount(),
+                       replicas_.size() + free_charge / limits.GetCharge(kMinReplicaStateBytes)),
+          .is_state_at_limit =
+              context_.metadata_charge > max_charge + limits.GetMaxMetadataExcess() / 2,
+          .is_state_blocking_writes =
+              context_.metadata_charge > max_charge + limits.GetMaxMetadataExcess(),
           .low_space_bytes = admission_.GetLowSpaceBytes()};
 }
 
@@ -417,6 +438,7 @@ Task<Status> LocalStore::CheckFiles() {
     for (const auto& [chunk, replica] : replicas_) replica->SpillIfStalled();
   }
   images_.files.ShrinkTo(options_.max_open_image_count);
+  shared_layers_.ScheduleFreeing();
   if (const Status status = co_await log_.CheckFileSize();
       status.code() == StatusCode::kCorruptData) {
     CLEAT_COVER("store_found_truncated_log");

@@ -45,8 +45,12 @@ struct StoreStats {
   uint64_t image_bytes_written = 0;
   uint64_t cached_table_bytes = 0;
   uint64_t max_payload_bytes = 0;  // The constant limit for one record.
-  uint64_t max_replica_count = 0;  // Constant. The controller must assign no more.
-  uint64_t low_space_bytes = 0;    // The threshold of Store::IsLowOnSpace.
+  // The controller must assign no more. It falls as the state entries of the replicas grow.
+  uint64_t max_replica_count = 0;
+  // The state entries have nearly used up the log, so no snapshot may be added.
+  bool is_state_at_limit = false;
+  bool is_state_blocking_writes = false;  // They leave no room for the largest record.
+  uint64_t low_space_bytes = 0;           // The threshold of Store::IsLowOnSpace.
 };
 
 // Who may use the last part of the log's space for records, which is half of the largest one.

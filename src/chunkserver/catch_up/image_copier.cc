@@ -224,6 +224,10 @@ Task<Status> ImageCopier::CopyHolesFrom(SyncSource source) {
     if (blocks.range.offset != request.range.offset) {
       co_return Status(StatusCode::kInvalidArgument, "the source sent another range");
     }
+    if (const std::optional<SnapshotTable> snapshots = DecodeSourceSnapshots(response)) {
+      CLEAT_CO_RETURN_IF_ERROR(
+          co_await replica_.GetStored().GetBlockTransfer().ApplyDeletions(*snapshots));
+    }
     covered_seq = std::min(covered_seq, blocks.checkpoint_seq);
     if (covered_seq <= request.changed_after) co_return Status();
     CLEAT_COVER("full_replica_copied_holes");

@@ -189,7 +189,9 @@ Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageReques
   const uint32_t crc = ComputeCrc32c(blocks.encoded.view());
   std::string trailer(ViewBytes(DamageScope()));
   trailer += ViewBytes(replica.GetState().allocated_bytes);
-  if (!blocks.cut.IsEmpty()) trailer += ViewBytes(blocks.cut);
+  const bool omits_data = policy == DamagePolicy::kOmitData;
+  if (!blocks.cut.IsEmpty() || omits_data) trailer += ViewBytes(blocks.cut);
+  if (omits_data) trailer += replica.GetStored().GetBlockTransfer().BuildSnapshotTable().Encode();
   co_return Packet<ImageHeader>{{blocks.range, blocks.checkpoint_seq, blocks.valid_at, crc},
                                 std::move(blocks.encoded),
                                 Buffer::CopyFrom(trailer)};
@@ -229,7 +231,7 @@ Response<DigestResponse> ServeDigest(Replica& replica, Packet<DigestRequest> pac
   const auto snapshot = ConsumeStruct<SnapshotSelector>(trailer).value_or(SnapshotSelector());
   CLEAT_CO_ASSIGN_OR_RETURN(const RangeDigest digest,
                             co_await StartDigest(replica, request, snapshot));
-  if (snapshot.id == 0) replica.RecordDigest(digest.range);
+  if (snapshot.id == 0 && snapshot.base_id == 0) replica.RecordDigest(digest.range);
   std::string payload(
       ViewBytes(DigestDetails{digest.digest, digest.has_read_error, digest.has_recent_read_error}));
   payload += ViewBytes(replica.GetState().frozen_id);
@@ -277,6 +279,12 @@ Result<ImageBlocks> DecodeImage(const ImageHeader& header, Buffer payload,
     blocks.cut = ConsumeStruct<SnapshotCut>(trailer).value_or(SnapshotCut());
   }
   return blocks;
+}
+
+std::optional<SnapshotTable> DecodeSourceSnapshots(const Packet<ImageHeader>& response) {
+  constexpr size_t kOffset = sizeof(DamageScope) + sizeof(uint64_t) + sizeof(SnapshotCut);
+  if (response.trailer.size() <= kOffset) return std::nullopt;
+  return SnapshotTable::Decode(response.trailer.view().substr(kOffset));
 }
 
 Buffer EncodeReceiverState(const CopyReceiverState& state, SnapshotId frozen_id) {

@@ -28,6 +28,8 @@ Response<Empty> ServeListDamage(Replica& replica, Packet<ListDamageRequest> requ
 Result<std::vector<Record>> DecodeRecords(const Packet<Empty>& response);
 Result<ImageBlocks> DecodeImage(const ImageHeader& header, Buffer payload,
                                 std::string_view trailer);
+// For the response to a request for holes. A source of release 0.3.0 sends none.
+std::optional<SnapshotTable> DecodeSourceSnapshots(const Packet<ImageHeader>& response);
 // The trailer of a ReadImageRequest.
 Buffer EncodeReceiverState(const CopyReceiverState& state, SnapshotId frozen_id);
 SnapshotId DecodeFrozenId(const Packet<ReadImageRequest>& request);

@@ -96,6 +96,8 @@ void ReportBuilder::Update(ShardReport report) {
   const Instant now = context_.Now();
   max_write_bytes_ = report.store.max_payload_bytes;
   periodic_stats_.set_max_replica_count(report.store.max_replica_count);
+  periodic_stats_.set_is_state_at_limit(report.store.is_state_at_limit);
+  periodic_stats_.set_is_state_blocking_writes(report.store.is_state_blocking_writes);
   periodic_stats_.set_low_space_bytes(report.store.low_space_bytes);
   copies_ = std::move(report.copies);
   damaged_chunks_ = std::move(report.damaged_chunks);

@@ -16,7 +16,7 @@ bool NeedsConfirmation(const ShardContext& context) {
 
 // Returns the client's status for an error of the SnapshotReader.
 Status TranslateSnapshotError(const Status& status, const DamageRepairer& repairer) {
-  if (status.code() == StatusCode::kCorruptData && repairer.HasExhaustedSources()) return status;
+  if (status.code() == StatusCode::kCorruptData && repairer.LacksGoodCopy()) return status;
   const bool is_deleted = status.code() == StatusCode::kNotFound;
   return {is_deleted ? StatusCode::kOutOfRange : StatusCode::kUnavailable, "{}", status.message()};
 }
@@ -103,6 +103,10 @@ Task<> ReadService::ReadLocalReplica(std::unique_ptr<PendingRead> read) {
   if (reply.GetChannel().GetQueuedBytes() > kMaxRequestBytes) {
     reply.SendStatus(Status(StatusCode::kOverloaded, "earlier responses are still unread"));
     co_return;
+  }
+  if (upgrade_verifier_.IsVerificationNeeded()) {
+    const Status status = co_await upgrade_verifier_.VerifyRange(range, read->snapshot_id);
+    if (!status.ok()) co_return reply.SendStatus(status);
   }
   Result<ReadBytes> data = co_await ReadOnce(range, work_class, read->snapshot_id);
   if (!data.ok() && read->snapshot_id != 0) {

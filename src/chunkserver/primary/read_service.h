@@ -6,6 +6,7 @@
 #include "chunkserver/primary/client_reply.h"
 #include "chunkserver/primary/read_confirmer.h"
 #include "chunkserver/scrub/damage_repairer.h"
+#include "chunkserver/scrub/upgrade_verifier.h"
 #include "rpc/client_messages.h"
 
 namespace cleat {
@@ -15,12 +16,13 @@ namespace cleat {
 class ReadService {
  public:
   ReadService(Replica& replica, const ReplicaGroup& group, const Sequencer& sequencer,
-              DamageRepairer& repairer)
+              DamageRepairer& repairer, UpgradeVerifier upgrade_verifier)
       : replica_(replica),
         context_(replica.GetContext()),
         group_(group),
         sequencer_(sequencer),
         repairer_(repairer),
+        upgrade_verifier_(std::move(upgrade_verifier)),
         confirmer_(group) {}
 
   // The caller has checked the lease. A `snapshot_id` of zero selects the live chunk.
@@ -73,6 +75,7 @@ class ReadService {
   const ReplicaGroup& group_;
   const Sequencer& sequencer_;
   DamageRepairer& repairer_;
+  UpgradeVerifier upgrade_verifier_;
   ReadConfirmer confirmer_;
   Status failure_;
   // Disk reads in progress, by the parity of the period in which they began.

@@ -30,7 +30,7 @@ ServingPrimary::ServingPrimary(Replica& replica, Epoch epoch, const ReplicaGroup
       health_(context_.Now()),
       next_expiry_time_(context_.Now() + kStallTimeout),
       scrubs_(verifier_.RunScrubs()),
-      reads_(replica, group, sequencer_, damage_repairer_) {
+      reads_(replica, group, sequencer_, damage_repairer_, {replica, members_, block_repairer_}) {
   replica_.GetReader().PublishAll();
   UpdateCheckpointLimits();
   damage_repairer_.ScheduleRepairs();

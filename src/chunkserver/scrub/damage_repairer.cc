@@ -13,7 +13,8 @@ namespace {
 
 // A failure that leaves a source untried takes precedence.
 void KeepWorseFailure(Status& failure, const Status& status) {
-  if (!status.ok() && (failure.ok() || !LacksSource(status))) failure = status;
+  const bool is_replaceable = failure.ok() || failure.code() == StatusCode::kCorruptData;
+  if (!status.ok() && (is_replaceable || !LacksSource(status))) failure = status;
 }
 
 }  // namespace
@@ -137,6 +138,7 @@ Task<Status> DamageRepairer::RepairKnownDamage(size_t index) {
   }
   if (index == 0 && (failure.ok() || LacksSource(failure))) {
     exhausted_discovery_count_ = discovery_count;
+    has_absent_source_ = failure.code() == StatusCode::kNotFound;
   }
   // A voter that still has damage reports it again.
   if (failure.ok()) has_reported_damage_[index] = false;

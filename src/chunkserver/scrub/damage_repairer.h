@@ -20,6 +20,8 @@ class DamageRepairer {
   bool HasExhaustedSources() const {
     return exhausted_discovery_count_ == replica_.GetState().damage_discovery_count;
   }
+  // Whether, besides, no other voter may have them.
+  bool LacksGoodCopy() const { return HasExhaustedSources() && !has_absent_source_; }
 
   // Repairs the first damaged blocks of the local replica in `range`. Fails as
   // BlockRepairer::Repair::status.
@@ -60,6 +62,7 @@ class DamageRepairer {
   std::array<proto::DamageLevel, kReplicaCount> levels_{};        // After the last attempt.
   std::array<proto::DamageLevel, kReplicaCount> found_levels_{};  // In the current attempt.
   std::optional<uint64_t> exhausted_discovery_count_;
+  bool has_absent_source_ = false;           // As of that count.
   uint64_t classified_discovery_count_ = 0;  // At the start of the attempt of `levels_[0]`.
   Task<> repairs_;
   Task<> damage_checkpoint_;

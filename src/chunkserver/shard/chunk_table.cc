@@ -80,8 +80,8 @@ ShardReport ChunkTable::BuildReport() {
   // A restore activates the replicas again, which must not undo their confirmation.
   context_.options.has_unconfirmed_replicas = report.has_unconfirmed_replicas;
   const auto add_replica = [&](ChunkId id, const ReplicaState& state, ReplicaCondition condition) {
-    report.replicas.push_back(
-        {id, state.replica_id, condition, state.sealed_epoch, state.allocated_bytes});
+    report.replicas.push_back({id, state.replica_id, condition, state.sealed_epoch,
+                               state.allocated_bytes + state.layer_table_bytes});
   };
   for (auto& [id, entry] : entries_) {
     if (entry.creation.IsRunning()) {

@@ -38,6 +38,11 @@ Task<Status> CloneCreator::CreateChunks() {
            context_.transactions.GetWaitingCount() >= kMaxWaitingClonedChunks) {
       co_await Sleep(context_.runtime.clock, kMinClonePollInterval);
     }
+    // The next clone may need the size before this one's primary has reported it.
+    if (const VolumeState* source = context_.state.FindVolume({source_.volume_id()})) {
+      context_.state.SetAllocatedBytes(volume_.chunks[index],
+                                       source->chunks.at(index).allocated_bytes);
+    }
     CreateClonedChunk(context_, volume_.chunks[index], members);
   }
   while (volume_.stored_chunk_count < volume_.chunks.size() || volume_.has_pending_write ||
@@ -94,7 +99,7 @@ auto CloneCreator::FindClonedReplica(const ChunkState& source, uint8_t index) co
                                                                           : nullptr;
 }
 
-auto CloneCreator::SelectMembers(const ChunkState& source) const -> std::optional<Members> {
+auto CloneCreator::SelectMembers(const ChunkState& source) -> std::optional<Members> {
   if (!HasKnownMembers(source)) return std::nullopt;
   std::array<Seq, kReplicaCount> seqs{};
   for (uint8_t index = 0; index < kReplicaCount; ++index) {
@@ -114,12 +119,32 @@ auto CloneCreator::SelectMembers(const ChunkState& source) const -> std::optiona
                         ReplicaRecord::kClonedVersion};
       running_count += node.HasRunningShards() ? 1 : 0;
     } else {
-      // An empty member, which has missed kCloneEpoch. Without a disk, it counts as lost.
-      const bool is_usable = IsFirstReportStored(context_.state, node);
+      // An empty member, which has missed kCloneEpoch. Without a disk, it counts as lost, and
+      // is rebuilt only where it fits.
+      const bool is_usable = IsFirstReportStored(context_.state, node) && HasSpaceForCopies(node);
       members[index] = {{context_.GenerateId()}, node.id, is_usable ? node.GetDisk() : DiskId()};
     }
   }
   return running_count >= kQuorumSize ? std::optional(members) : std::nullopt;
+}
+
+bool CloneCreator::HasSpaceForCopies(const NodeState& node) {
+  const proto::NodeStats& stats = node.session.stats;
+  const auto [entry, is_new] = has_space_for_copies_.try_emplace(node.id, true);
+  // A node that is full already has nothing to lose, and may soon have space.
+  if (!is_new || stats.total_bytes() == 0 || node.IsFull()) return entry->second;
+  uint64_t needed_bytes = stats.low_space_bytes();
+  for (const auto& [id, chunk] : node.chunks) {
+    const auto members = std::span(chunk->record.replicas).first(kReplicaCount);
+    const auto own = std::ranges::find(members, node.id, &ReplicaRecord::node);
+    if (own == members.end()) continue;
+    const bool awaits_copy = !own->IsCloned() && own->disk == node.GetDisk() &&
+                             std::ranges::any_of(members, &ReplicaRecord::IsCloned) &&
+                             !IsReplicaInSync(*chunk, static_cast<uint8_t>(own - members.begin()));
+    if (awaits_copy) needed_bytes += chunk->allocated_bytes;
+    if (id.volume.value == source_.volume_id()) needed_bytes += chunk->allocated_bytes;
+  }
+  return entry->second = stats.available_bytes() >= needed_bytes;
 }
 
 void CloneCreator::SendRequests(const VolumeState& source) {

@@ -31,7 +31,9 @@ class CloneCreator {
   // Returns null unless member `index` of `source` has created its replica of the clone.
   const ClonedReplica* FindClonedReplica(const ChunkState& source, uint8_t index) const;
   // Returns nothing while more replicas are awaited.
-  std::optional<Members> SelectMembers(const ChunkState& source) const;
+  std::optional<Members> SelectMembers(const ChunkState& source);
+  // Whether `node` has space for whole copies of this clone, and of the earlier ones that it lacks.
+  bool HasSpaceForCopies(const NodeState& node);
   void SendRequests(const VolumeState& source);
   Task<> CallNode(const NodeState& node, proto::CloneReplicasRequest request);
 
@@ -39,6 +41,7 @@ class CloneCreator {
   VolumeState& volume_;
   const proto::CloneSource source_;
   std::map<std::pair<uint64_t, NodeId>, ClonedReplica> replicas_;  // By chunk index and node.
+  std::map<NodeId, bool> has_space_for_copies_;
   Instant progress_time_;
   std::string last_failure_;
   std::map<NodeId, Task<>> calls_;

@@ -70,7 +70,14 @@ Status CheckCanAddSnapshot(const VolumeState& volume) {
   }
   for (const ChunkState& chunk : volume.chunks) {
     for (const NodeState* node : std::span(chunk.nodes).first(kReplicaCount)) {
-      if (node == nullptr || !node->is_up || !node->IsFull()) continue;
+      if (node == nullptr) continue;
+      if (node->session.stats.is_state_at_limit()) {
+        return {StatusCode::kNoSpace,
+                "the log of node {}, which holds chunk {}, has no room for the state of more "
+                "snapshots; delete snapshots or clones, or use a larger log_size",
+                node->record.name(), chunk.record.chunk.index};
+      }
+      if (!node->is_up || !node->IsFull()) continue;
       return {StatusCode::kNoSpace, "node {}, which holds chunk {}, is low on space",
               node->record.name(), chunk.record.chunk.index};
     }

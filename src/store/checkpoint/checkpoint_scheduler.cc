@@ -153,7 +153,10 @@ Task<> CheckpointScheduler::Run(Candidate candidate) {
     --stalled_count_;
   }
   source->is_running_ = false;
-  Enqueue(source, std::min(start_bytes, candidate.appended_bytes + max_charge));
+  // The records after a cut may be as old as those before it.
+  const bool keeps_position = source->GetCheckpointNeed() >= Need::kEventual && source->IsAtCut();
+  Enqueue(source,
+          std::min(start_bytes, candidate.appended_bytes + (keeps_position ? 0 : max_charge)));
   next_retention_check_bytes_ = 0;
   Poll();
 }

@@ -22,6 +22,8 @@ class CheckpointSource {
   virtual Need GetCheckpointNeed() const = 0;
   // The log space that its records take.
   virtual uint64_t GetLogCharge() const = 0;
+  // Whether its checkpoint ends at the cut of a snapshot (Y1).
+  virtual bool IsAtCut() const = 0;
   // Makes the retained records urgent.
   virtual void OverrideRetention() = 0;
   // Makes the records through its last discard urgent, retained or not.

@@ -61,19 +61,27 @@ SnapshotCut CheckpointWriter::FindNextCut() const {
   return {next.layers.frozen_id + 1, id, seq, seq};
 }
 
-Task<Status> CheckpointWriter::ApplyDeletions() {
+SnapshotTable CheckpointWriter::BuildSnapshotTable() const {
+  SnapshotTable snapshots = metadata_.GetNext().checkpoint.request_table.GetSnapshots();
+  snapshots.Merge(records_.GetFinalDeletions());
+  return snapshots;
+}
+
+void CheckpointWriter::ApplyDeletions() {
+  if (!layers_.MarkDeletedLayers(BuildSnapshotTable())) return;
+  CLEAT_COVER("store_deleted_layer_before_checkpoint");
+  std::ignore = metadata_.SaveNext(/*is_requested=*/false);
+}
+
+void CheckpointWriter::SkipDeletedCuts() {
   ReplicaMetadata& next = metadata_.GetNext();
-  if (records_.GetLastDiscardSeq() <= next.checkpoint.seq) co_return Status();
-  SnapshotTable snapshots = next.checkpoint.request_table.GetSnapshots();
-  records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
-    if (record->header.seq <= records_.GetFinalSeq()) snapshots.Apply(record->header);
-  });
-  const SnapshotCut cut = FindNextCut();
-  if (!cut.IsEmpty() && !snapshots.HasLiveSnapshot(cut.first_id, cut.last_id)) {
-    next.layers.frozen_id = cut.last_id;
-  }
-  if (!layers_.MarkDeletedLayers(snapshots)) co_return Status();
-  co_return co_await metadata_.SaveNext(/*is_requested=*/false);
+  if (records_.GetLastDeletionSeq() <= next.checkpoint.seq) return;
+  const SnapshotTable snapshots = BuildSnapshotTable();
+  const std::vector<SnapshotIdRange> live_ids = snapshots.ListLiveIds();
+  SnapshotId& frozen_id = next.layers.frozen_id;
+  const auto live = std::ranges::upper_bound(live_ids, frozen_id, {}, &SnapshotIdRange::last);
+  frozen_id =
+      std::max(frozen_id, live == live_ids.end() ? snapshots.GetLatestId() : live->first - 1);
 }
 
 bool CheckpointWriter::ShouldMergeGenerations() const {
@@ -85,9 +93,11 @@ bool CheckpointWriter::ShouldMergeGenerations() const {
 Task<Status> CheckpointWriter::WriteCheckpoint(Seq limit_seq, uint64_t max_charge, bool is_retry) {
   ReplicaMetadata& next = metadata_.GetNext();
   CLEAT_CHECK(limit_seq <= records_.GetFinalSeq() && !next.copy_target);
-  if (is_retry) CLEAT_CO_RETURN_IF_ERROR(co_await ApplyDeletions());
+  SkipDeletedCuts();
   if (const SnapshotCut cut = FindNextCut(); !cut.IsEmpty()) {
     CLEAT_CO_RETURN_IF_ERROR(co_await layers_.ApplyCut(cut));
+    ApplyDeletions();  // Of this snapshot, if its marker has become final meanwhile.
+    SkipDeletedCuts();
   }
   ImageUpdate update = image_.MakeUpdate(WorkClass::kCheckpoint);
   // The log is freed only at the end. A retry may need the disk space for its writes.
@@ -169,10 +179,10 @@ Task<Status> CheckpointWriter::InstallCheckpoint(Checkpoint checkpoint,
   CLEAT_CHECK(image_.IsLocked());
   const Seq seq = checkpoint.seq;
   next.checkpoint = std::move(checkpoint);
-  const SnapshotTable& snapshots = next.checkpoint.request_table.GetSnapshots();
   // A copy omits the cuts of deleted snapshots.
-  next.layers.frozen_id = std::max(next.layers.frozen_id, snapshots.GetLatestId());
-  layers_.MarkDeletedLayers(snapshots);
+  next.layers.frozen_id =
+      std::max(next.layers.frozen_id, next.checkpoint.request_table.GetSnapshots().GetLatestId());
+  if (!next.layers.frozen.empty()) layers_.MarkDeletedLayers(BuildSnapshotTable());
   if (seq >= next.floor.seq || CLEAT_MUTATION("any_copy_clears_floor")) next.floor = {};
   if (seq >= next.overflow_seq) next.overflow_seq = 0;
   CLEAT_CO_RETURN_IF_ERROR(co_await SaveWithRequestTable(std::move(table_file), is_requested));

@@ -18,10 +18,18 @@ class CheckpointWriter {
 
   // The stable seq was last set in this epoch.
   void SetStableEpoch(Epoch epoch) { stable_epoch_ = epoch; }
+  // Returns the checkpoint's table, with the deletions among the final records.
+  SnapshotTable BuildSnapshotTable() const;
+  // Applies those deletions ahead of their checkpoint, which may wait for an absent member, or need
+  // the space that they free.
+  void ApplyDeletions();
+  // Returns the cut between the checkpoint and the next record, which is final.
+  SnapshotCut FindNextCut() const;
 
   // The next three require the image's lock, and their Tasks must be awaited.
 
-  // See CheckpointSource::RunCheckpoint. It covers no record after `limit_seq`, and stops at a cut.
+  // See CheckpointSource::RunCheckpoint. It covers no record after `limit_seq`, and stops at the
+  // cut of a live snapshot.
   Task<Status> WriteCheckpoint(Seq limit_seq, uint64_t max_charge, bool is_retry);
   // Returns null if the table stays in the metadata: the log has room for it, or the disk has none.
   Task<std::shared_ptr<OverflowFile>> StoreRequestTable(const Checkpoint& checkpoint);
@@ -40,11 +48,8 @@ class CheckpointWriter {
   bool ShouldMergeGenerations() const;
   // Saves the next metadata, whose request table is in `table_file` unless that is null.
   Task<Status> SaveWithRequestTable(std::shared_ptr<OverflowFile> table_file, bool is_requested);
-  // Applies the deletions of snapshots among the final records, ahead of their checkpoint: that may
-  // need the space which they free.
-  Task<Status> ApplyDeletions();
-  // Returns the cut between the checkpoint and the next record, which is final.
-  SnapshotCut FindNextCut() const;
+  // Raises `frozen_id` to just below the next live snapshot, so that no checkpoint stops earlier.
+  void SkipDeletedCuts();
   Task<Checkpoint> CollectRecords(uint64_t max_charge, Seq min_seq, Seq limit_seq,
                                   CheckpointOverlay& overlay, ImageUpdate& update);
 

@@ -631,6 +631,32 @@ Task<Result<std::vector<BlockRun>>> Image::ListChangedRuns(ByteRange range, Chan
   co_return runs;
 }
 
+Task<> Image::CollectHiddenBlocks(const Image& layer, ByteRange span, RangeSet& hidden) {
+  const uint64_t page_index = span.offset / kTablePageSpanBytes;
+  Image* const owner = stack_.FindPageOwner(page_index, number_);
+  if (owner == nullptr || owner->number_ <= layer.number_) co_return;
+  const auto page = co_await owner->LoadPage(page_index);
+  if (!page.ok()) co_return;
+  const TablePage& table = (*page)->table;
+  for (uint64_t offset = span.offset; offset < span.end(); offset += kBlockBytes) {
+    const BlockState state = table.GetState(offset);
+    if (state == BlockState::kDamaged) continue;
+    if (state == BlockState::kInherited) {
+      const Image* const source = stack_.FindPageOwner(page_index, table.GetOwner(offset));
+      if (source == nullptr || source->number_ <= layer.number_) continue;
+    }
+    hidden.Insert({offset, kBlockBytes});
+  }
+}
+
+Task<Status> Image::SyncIfInterrupted() {
+  if (!was_interrupted_ || !HasContents()) co_return Status();
+  const auto file = co_await OpenFile(OpenMode::kExisting);
+  if (!file.ok()) co_return Status(StatusCode::kUnavailable, "{}", file.status());
+  const Status status = co_await (*file)->Sync();
+  co_return status.ok() ? status : Status(StatusCode::kIoError, "sync failed: {}", status);
+}
+
 void Image::ShareFile(Image& other) {
   CLEAT_CHECK(file_name_ == other.file_name_ && &stack_ != &other.stack_);
   if (!other.sharing_token_) other.sharing_token_ = std::make_shared<char>();

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "base/crc32c.h"
+#include "base/range_set.h"
 #include "base/synchronization.h"
 #include "io/runtime.h"
 #include "store/disk_scheduler.h"
@@ -150,6 +151,11 @@ class Image {
   Task<Image*> FindBlockOwner(uint64_t offset);
   // `range` is block-aligned, and within one span. An unreadable table page counts as changed data.
   Task<Result<std::vector<BlockRun>>> ListChangedRuns(ByteRange range, ChangeFilter filter);
+  // Adds to `hidden` the blocks of `span` for which an intact table sector shows that neither this
+  // image nor any later one reads them from `layer`, which is below it and has that span.
+  Task<> CollectHiddenBlocks(const Image& layer, ByteRange span, RangeSet& hidden);
+  // Makes durable what an interrupted update has written.
+  Task<Status> SyncIfInterrupted();
   // Returns the first span from `offset` on that this image maps itself, or an empty range.
   ByteRange FindOwnSpan(uint64_t offset) const {
     const uint64_t index = summary_.FindMappedPage(offset / kTablePageSpanBytes);
@@ -177,7 +183,8 @@ class Image {
 
   // Y8. `other` is another replica's frozen layer in the same file. Takes its summary.
   void ShareFile(Image& other);
-  bool IsShared() const { return sharing_token_.use_count() > 1; }
+  size_t CountSharers() const { return static_cast<size_t>(sharing_token_.use_count()); }
+  bool IsShared() const { return CountSharers() > 1; }
 
   // No read or update is in progress. The last replica that shares the file removes it.
   Task<Status> RemoveFile();

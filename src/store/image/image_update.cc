@@ -289,6 +289,18 @@ Task<Status> ImageUpdate::MarkDamaged(ByteRange range, BlockChecksum expected_ch
   co_return Status();
 }
 
+Task<Status> ImageUpdate::MarkHidden(ByteRange range, Seq seq) {
+  CLEAT_COVER("store_skipped_hidden_blocks");
+  for (uint64_t offset = range.offset; offset < range.end(); offset += kBlockBytes) {
+    CLEAT_CO_ASSIGN_OR_RETURN(TablePage* const table,
+                              co_await GetTable(offset / kTablePageSpanBytes));
+    SetBlock(*table, offset, BlockState::kHole, {}, seq, /*is_freed=*/false);
+    table->SetBlock(offset, BlockState::kDamaged, {}, seq);
+    ++added_block_count_;  // See IsAllocated.
+  }
+  co_return Status();
+}
+
 Task<Status> ImageUpdate::OverwriteBlocks(uint64_t offset, ChecksummedBlocks blocks, Seq seq) {
   CLEAT_CHECK(offset + blocks.checksums.size() * kBlockBytes <= GetTableSpan(offset).end());
   CLEAT_COVER("store_reused_block_checksums");

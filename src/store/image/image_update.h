@@ -89,6 +89,8 @@ class ImageUpdate {
   Task<Status> WriteMergedBlock(uint64_t offset, Buffer block, Seq seq, Seq merged_seq);
   // The table keeps `expected_checksum`, by which a later copy can recognize a good block.
   Task<Status> MarkDamaged(ByteRange range, BlockChecksum expected_checksum, Seq seq);
+  // For blocks that no read reaches. They take no space, and a read would find them damaged.
+  Task<Status> MarkHidden(ByteRange range, Seq seq);
   // Commit frees the space. With `punches`, the change is replayable, needs no space, and frees it
   // at once, in tasks of that window.
   Task<Status> DiscardBlocks(ByteRange range, Seq seq, TaskWindow* punches = nullptr);

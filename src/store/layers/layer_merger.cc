@@ -23,7 +23,7 @@ bool HasDeletedLayer(std::span<const Layer> layers) {
   return std::ranges::any_of(layers, &Layer::IsDeleted);
 }
 
-// An unfinished merge comes first: the blocks that its upper layer hides may be torn or freed.
+// An unfinished merge comes first.
 auto SelectDeletedLayer(std::span<const Layer> layers) {
   const auto unfinished = std::ranges::find_if(layers, [&](const Layer& layer) {
     return layer.IsDeleted() && layer.is_updating && &layer != &layers.back();
@@ -32,8 +32,13 @@ auto SelectDeletedLayer(std::span<const Layer> layers) {
 }
 
 // A damaged block keeps its intact bytes and its expected checksum.
-Task<Status> MoveBlocks(Image& source, ImageUpdate& update, ByteRange range, Seq seq) {
+Task<Status> MoveBlocks(Image& source, ImageUpdate& update, ByteRange range, Seq seq,
+                        bool may_be_hidden) {
   CLEAT_CO_ASSIGN_OR_RETURN(VerifiedBytes blocks, co_await source.Read(range));
+  if (may_be_hidden && !blocks.corrupt_ranges.empty()) {
+    co_return Status(StatusCode::kUnavailable, "the head may hide the invalid block at offset {}",
+                     blocks.corrupt_ranges.front().offset);
+  }
   if (blocks.has_read_error) co_return update.FailOnReadError(range);
   if (blocks.corrupt_ranges.empty()) {
     co_return co_await update.WriteBlocks(range.offset, std::move(blocks), seq,
@@ -45,20 +50,32 @@ Task<Status> MoveBlocks(Image& source, ImageUpdate& update, ByteRange range, Seq
     co_return co_await update.WriteFragments(*fragments, seq);
   }
   for (uint64_t offset = range.offset; offset < range.end(); offset += kBlockBytes) {
-    CLEAT_CO_RETURN_IF_ERROR(co_await MoveBlocks(source, update, {offset, kBlockBytes}, seq));
+    CLEAT_CO_RETURN_IF_ERROR(
+        co_await MoveBlocks(source, update, {offset, kBlockBytes}, seq, may_be_hidden));
   }
   co_return Status();
 }
 
-Task<Status> MoveRuns(Image& source, const std::vector<BlockRun>& runs, ImageUpdate& update) {
+// Returns the start of `range` that is wholly inside or wholly outside `ranges`.
+ByteRange ClipAtBoundary(ByteRange range, const RangeSet& ranges) {
+  const auto next = std::ranges::upper_bound(ranges.GetRanges(), range.offset, {}, &ByteRange::end);
+  if (next == ranges.GetRanges().end()) return range;
+  return range.Intersect({0, next->offset > range.offset ? next->offset : next->end()});
+}
+
+Task<Status> MoveRuns(Image& source, const std::vector<BlockRun>& runs, const HiddenBlocks& hidden,
+                      ImageUpdate& update) {
   TaskWindow moves;
   for (const BlockRun& run : runs) {
     for (ByteRange rest = run.range; !rest.empty() && !moves.HasFailed();) {
       const uint64_t max_bytes =
           run.has_data ? update.GetScheduler().LimitOperationBytes(kMaxRunBytes) : rest.length;
-      const ByteRange part = rest.Intersect({rest.offset, max_bytes});
-      co_await update.Schedule(moves, run.has_data ? part.length : 0, [&] {
-        return run.has_data ? MoveBlocks(source, update, part, run.seq)
+      ByteRange part = rest.Intersect({rest.offset, max_bytes});
+      if (run.has_data) part = ClipAtBoundary(part, hidden.ranges);
+      const bool is_moved = run.has_data && !hidden.ranges.Contains(part);
+      co_await update.Schedule(moves, is_moved ? part.length : 0, [&] {
+        if (is_moved) return MoveBlocks(source, update, part, run.seq, !hidden.is_complete);
+        return run.has_data ? update.MarkHidden(part, run.seq)
                             : update.DiscardBlocks(part, run.seq);
       });
       rest = ByteRange::FromBounds(part.end(), rest.end());
@@ -76,7 +93,8 @@ LayerMerger::LayerMerger(const ReplicaParts& parts, LayerWriter& writer)
       damage_(parts.damage),
       image_(parts.image),
       writer_(writer),
-      layers_(metadata_.GetNext().layers) {}
+      layers_(metadata_.GetNext().layers),
+      finder_(parts) {}
 
 std::span<const Layer> LayerMerger::GetUnsharedLayers() const {
   return std::span(layers_.frozen).subspan(image_.GetStack().CountSharedLayers());
@@ -126,6 +144,8 @@ Task<Status> LayerMerger::RunNextStep() {
     failed_span_count_ = 0;
     co_return status;
   }
+  includes_head_ = true;
+  co_await FreeHiddenBlocks();
   // On a full disk, another span may free the space that this one lacks.
   max_span_count_ = 1;
   if (++failed_span_count_ < std::min<uint64_t>(span_count, kItemsPerSlice)) co_return Status();
@@ -177,7 +197,11 @@ Task<Result<LayerMerger::Step>> LayerMerger::PlanStep(Image& upper) {
 
 Task<Status> LayerMerger::MoveNextSpans(Image& lower, Image& upper) {
   CLEAT_CO_ASSIGN_OR_RETURN(const Step step, co_await PlanStep(upper));
-  const auto write = [&](ImageUpdate& update) { return MoveRuns(upper, step.runs, update); };
+  CLEAT_CO_ASSIGN_OR_RETURN(const HiddenBlocks hidden,
+                            co_await finder_.FindHiddenBlocks(upper, step.spans, includes_head_));
+  const auto write = [&](ImageUpdate& update) {
+    return MoveRuns(upper, step.runs, hidden, update);
+  };
   Status status = co_await writer_.UpdateLayer(lower, step.spans, /*replaces_blocks=*/false, write);
   layers_.GetLayer(lower.GetNumber()).is_updating = true;
   if (status.code() == StatusCode::kNoSpace) {
@@ -192,6 +216,7 @@ Task<Status> LayerMerger::MoveNextSpans(Image& lower, Image& upper) {
   if (!upper.HasContents()) {
     CLEAT_COVER("store_merged_layer");
     next_offset_ = 0;
+    includes_head_ = false;
     Layer& merged = layers_.GetLayer(lower.GetNumber());
     merged.is_updating = false;
     image_.SetLayerCut(merged, layers_.GetLayer(upper.GetNumber()).cut);
@@ -204,6 +229,24 @@ Task<Status> LayerMerger::MoveNextSpans(Image& lower, Image& upper) {
   CLEAT_CO_RETURN_IF_ERROR(co_await metadata_.SaveNext(/*is_requested=*/false));
   CLEAT_CO_RETURN_IF_ERROR(status);
   co_return co_await upper.FreeBlocks(step.range);
+}
+
+Task<> LayerMerger::FreeHiddenBlocks() {
+  std::vector<LayerNumber> numbers;
+  for (const Layer& layer : GetUnsharedLayers()) {
+    if (layer.IsDeleted()) numbers.push_back(layer.number);
+  }
+  const ReplicaMetadata& next = metadata_.GetNext();
+  std::vector<uint64_t> state = {next.applying_seq, next.checkpoint.seq, next.copy_offset};
+  state.insert(state.end(), numbers.begin(), numbers.end());
+  if (state == std::exchange(freed_state_, state)) co_return;
+  for (const LayerNumber number : numbers) {
+    Image& layer = image_.GetStack().GetImage(number);
+    const auto select = [&](const RangeSet& spans, RangeSet& data) {
+      return finder_.SelectHiddenBlocks(layer, spans, data);
+    };
+    if (!(co_await FreeSelectedBlocks(layer, select)).ok()) freed_state_.clear();
+  }
 }
 
 Task<Status> LayerMerger::SaveAndRemoveFile(std::shared_ptr<Image> image) {

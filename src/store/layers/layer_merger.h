@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "store/layers/hidden_blocks.h"
 #include "store/layers/layer_writer.h"
 
 namespace cleat {
@@ -35,6 +36,8 @@ class LayerMerger {
   Task<Status> MergeHead();
   Task<Result<Step>> PlanStep(Image& upper);
   Task<Status> MoveNextSpans(Image& lower, Image& upper);
+  // Frees what the merges of all deleted layers would, without needing space.
+  Task<> FreeHiddenBlocks();
   Task<Status> SaveAndRemoveFile(std::shared_ptr<Image> image);
 
   ReplicaContext& context_;
@@ -44,6 +47,9 @@ class LayerMerger {
   ReplicaImage& image_;
   LayerWriter& writer_;
   LayerList& layers_;  // Of the next metadata.
+  HiddenBlockFinder finder_;
+  bool includes_head_ = false;  // A step of the present merge has failed. See FindHiddenBlocks.
+  std::vector<uint64_t> freed_state_;  // What the last complete FreeHiddenBlocks depended on.
   uint64_t next_offset_ = 0;
   uint64_t max_span_count_ = 1;
   uint64_t failed_span_count_ = 0;  // Since the last successful step.

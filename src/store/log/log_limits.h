@@ -50,6 +50,10 @@ struct LogLimits {
     return admission_limit_bytes - GetCharge(max_payload_bytes);
   }
 
+  // Entries grow with the data of their replicas, which nothing refuses. Records get as much of the
+  // catch-up reserve as the entries exceed the above by, up to this.
+  uint64_t GetMaxMetadataExcess() const { return capacity_bytes / 16; }
+
   Status CheckPayloadBytes(uint64_t payload_bytes) const {
     if (payload_bytes <= max_payload_bytes) return {};
     return {StatusCode::kTooLarge, "length {} exceeds {}, the limit for a log of {} bytes",

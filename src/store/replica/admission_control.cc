@@ -69,8 +69,14 @@ Status AdmissionControl::CheckCapacityBeside(uint64_t claimed_bytes, uint64_t pa
   CLEAT_RETURN_IF_ERROR(limits.CheckPayloadBytes(payload_bytes));
   const uint64_t charge = GetRecordCharge(payload_bytes);
   // Records without a payload get further, so that a discard can free a full disk.
-  const uint64_t extra_bytes =
+  uint64_t extra_bytes =
       payload_bytes == 0 ? (IsLowOnSpace() ? 3 : 1) * (limits.capacity_bytes / 32) : 0;
+  // The added block covers the record's descriptor, and the other entries that stay in the log.
+  const uint64_t permanent_bytes = metadata_charge_ + kBlockBytes;
+  if (permanent_bytes > limits.GetMaxMetadataCharge()) {
+    extra_bytes = std::max(extra_bytes, std::min(permanent_bytes - limits.GetMaxMetadataCharge(),
+                                                 limits.GetMaxMetadataExcess() + kBlockBytes));
+  }
   if (log_.GetLiveBytes() + charge > limits.admission_limit_bytes + extra_bytes) {
     CLEAT_COVER("store_log_full");
     if (IsOutOfSpace()) return {StatusCode::kNoSpace, "the disk is full"};

@@ -16,7 +16,8 @@ class AdmissionControl {
       : log_(context.log),
         images_(context.images),
         scheduler_(context.scheduler),
-        totals_(context.totals) {}
+        totals_(context.totals),
+        metadata_charge_(context.metadata_charge) {}
 
   Status CheckCapacity(uint64_t payload_bytes, bool extends_prefix) const;
   Status RequestCapacity(ChunkId chunk, uint64_t payload_bytes, bool extends_prefix,
@@ -40,6 +41,7 @@ class AdmissionControl {
   ImageContext& images_;
   CheckpointScheduler& scheduler_;
   const RecordTotals& totals_;
+  const uint64_t& metadata_charge_;
   CapacityClaims claims_;
   Instant sharing_end_time_ = Instant::min();
   mutable std::optional<Instant> space_sample_time_;

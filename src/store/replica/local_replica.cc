@@ -1,6 +1,7 @@
 #include "store/replica/local_replica.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "base/test_hooks.h"
@@ -63,6 +64,10 @@ void LocalReplica::FinishRecovery(absl::btree_set<std::string>& files) {
   }
   image_.RebuildApplying();
   if (image_.GetApplying()) CLEAT_COVER("store_recovered_interrupted_checkpoint");
+  if (ReplicaMetadata& next = metadata_.GetNext(); next.image.has_version1_pages) {
+    next.hints.scrub_time = kUnverifiedScrubTime;  // The upgrade saves it.
+    next.hints.scrub_offset = 0;
+  }
   damage_.RecoverDamage();
   RefreshState();
 }
@@ -113,9 +118,11 @@ void LocalReplica::RefreshState() {
   state_.image_valid_at = durable.image_valid_at;
   state_.floor = durable.floor;
   state_.allocated_bytes = durable.image.allocated_bytes;
+  state_.layer_table_bytes = 0;
   for (const auto& image : image_.GetStack().GetImages()) {
     if (image->GetNumber() >= durable.layers.head_number) break;
     state_.allocated_bytes += image->GetSummary().allocated_bytes;
+    state_.layer_table_bytes += image->GetSummary().page_generations.size() * kBlockBytes;
   }
   state_.frozen_id = durable.layers.frozen_id;
   state_.last_cut_seq = 0;
@@ -148,6 +155,23 @@ void LocalReplica::HandleSavedMetadata(bool has_new_log) {
   records_.AdvancePrefix();
   RefreshState();
   WakeWaiters();
+}
+
+std::vector<HiddenLayer> LocalReplica::ListHiddenLayers() {
+  std::vector<HiddenLayer> layers;
+  if (state_.is_damaged || metadata_.IsDeleted()) return layers;
+  Image* viewer = nullptr;
+  for (const Layer& layer : std::views::reverse(metadata_.GetDurable().layers.frozen)) {
+    // A merge has removed it, and not saved that yet.
+    if (layer.number < image_.GetStack().GetImages().front()->GetNumber()) break;
+    Image& image = image_.GetStack().GetImage(layer.number);
+    if (viewer == nullptr || !layer.IsDeleted()) {
+      viewer = &image;
+    } else if (image.IsShared() && image.GetNumber() == layer.number) {
+      layers.push_back({&image, viewer});
+    }
+  }
+  return layers;
 }
 
 Task<Result<CloneBase>> LocalReplica::LockCloneBase(SnapshotId id) {
@@ -195,6 +219,7 @@ Task<Status> LocalReplica::LogDeletion() {
   image_.RebuildApplying();
   checkpoints_.ReleaseRequestTableFile();
   for (const std::shared_ptr<Image>& image : image_.GetStack().GetImages()) {
+    context_.has_layer_changes |= image->IsShared();
     CLEAT_CO_RETURN_IF_ERROR(co_await image->RemoveFile());
   }
   co_return Status();

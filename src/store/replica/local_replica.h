@@ -23,6 +23,12 @@ struct CloneBase {
   Seq cut_seq = 0;
 };
 
+// A deleted layer that is shared. Its *viewer* is the next live layer, or else the last frozen one.
+struct HiddenLayer {
+  Image* image = nullptr;
+  Image* viewer = nullptr;
+};
+
 // Assembles the components of one replica, and takes them through its recovery and its deletion.
 class LocalReplica final : public StoredReplica, public ReplicaOwner {
  public:
@@ -57,6 +63,9 @@ class LocalReplica final : public StoredReplica, public ReplicaOwner {
   bool IsBeingCloned() const { return !IsCreated() && metadata_.GetNext().checkpoint.seq != 0; }
   bool HasLayerOrigins() const { return !metadata_.GetNext().layers.origins.empty(); }
   ImageStack& GetImageStack() { return image_.GetStack(); }
+  // As of the durable metadata. The pointers stay valid while LockLayers is held.
+  std::vector<HiddenLayer> ListHiddenLayers();
+  Task<Semaphore::Permit> LockLayers() { return layers_.AcquireLock(); }
   // Fails as SnapshotReader does. The Task must be awaited.
   Task<Result<CloneBase>> LockCloneBase(SnapshotId id);
   Task<Status> SetIdentity(ReplicaId replica_id, Epoch sealed_epoch);

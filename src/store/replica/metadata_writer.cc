@@ -57,6 +57,7 @@ Task<Status> ReplicaMetadataWriter::SaveNext(bool is_requested) {
          if (status.ok()) InstallMetadata(std::move(metadata));
          promise.Set(status);
        }});
+  UpdateCharge();
   return promise.GetTask();
 }
 
@@ -65,6 +66,7 @@ void ReplicaMetadataWriter::InstallMetadata(ReplicaMetadata metadata) {
                            metadata.started_epoch != durable_.started_epoch ||
                            metadata.started_last_seq != durable_.started_last_seq ||
                            metadata.started_runs != durable_.started_runs;
+  context_.has_layer_changes |= metadata.layers.frozen != durable_.layers.frozen;
   durable_ = std::move(metadata);
   is_created_ = true;
   owner_.HandleSavedMetadata(has_new_log);

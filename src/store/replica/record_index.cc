@@ -109,9 +109,10 @@ void RecordIndex::AdvancePrefix() {
   for (next = FindLiveAfter(final_seq_); next != live_.end() && next->first <= final_seq; ++next) {
     SetUnstable(*next->second, false);
     const RecordHeader& header = next->second->header;
-    if (header.type == RecordType::kDiscard || !header.GetDeletedSnapshots().IsEmpty()) {
-      last_discard_seq_ = next->first;
-    }
+    if (header.type == RecordType::kDiscard) last_discard_seq_ = next->first;
+    if (header.GetDeletedSnapshots().IsEmpty()) continue;
+    last_discard_seq_ = last_deletion_seq_ = next->first;
+    final_deletions_.Apply(header);
   }
   final_seq_ = final_seq;
 }

@@ -38,6 +38,9 @@ class RecordIndex {
   // The end of the gap-free records that are stable. Above a floor they are not final yet.
   Seq GetStablePrefixSeq() const { return std::min(stable_seq_, contiguous_seq_); }
   Seq GetLastDiscardSeq() const { return last_discard_seq_; }
+  // These two describe the deletions of snapshots that have become final in this process.
+  Seq GetLastDeletionSeq() const { return last_deletion_seq_; }
+  const SnapshotTable& GetFinalDeletions() const { return final_deletions_; }
   uint64_t GetBytesPastPrefix() const { return bytes_past_prefix_; }
   uint64_t GetCharge() const { return charge_; }
   const ExtentMap& GetPublished() const { return published_; }
@@ -90,6 +93,8 @@ class RecordIndex {
   Seq stable_seq_ = 0;
   Seq final_seq_;
   Seq last_discard_seq_ = 0;  // Among the records that have become final.
+  Seq last_deletion_seq_ = 0;
+  SnapshotTable final_deletions_;
   uint64_t bytes_past_prefix_ = 0;
   uint64_t charge_ = 0;
 };

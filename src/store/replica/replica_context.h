@@ -22,6 +22,7 @@ struct ReplicaContext {
   uint64_t overflow_file_count = 0;  // Created by this process.
   uint64_t metadata_charge = 0;      // Of the last metadata entry of each replica.
   uint64_t copy_growth_bytes = 0;    // The disk space that the copies in progress still need.
+  bool has_layer_changes = true;     // Since the last pass of the SharedLayerReclaimer.
   Semaphore spill_files{kMaxConcurrentSpillFiles};
   Semaphore merges{1};
 };

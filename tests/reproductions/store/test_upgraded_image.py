@@ -1,5 +1,6 @@
 """Images that an earlier release wrote."""
 
+import struct
 import time
 
 from harness.command import run_program
@@ -8,9 +9,10 @@ from testbed.cluster import CHUNKSERVERS
 from testbed.conditions import wait_for_empty_logs, wait_until_ready
 from testbed.fixtures import load_fixture
 from testbed.outcome import IS_CONTROL, check_outcome
-from testbed.store_files import corrupt_block, find_image, wait_for_checkpoint
+from testbed.store_files import (TABLE_SIZE, compute_crc32c, corrupt_block, find_image,
+                                 read_file_range, wait_for_checkpoint, write_file_range)
 from testbed.timing import poll_until
-from testbed.units import GIB, MIB, PAGE_SIZE
+from testbed.units import BLOCK_SIZE, GIB, MIB, PAGE_SIZE
 
 
 def load_old_cluster():
@@ -111,3 +113,32 @@ def test_image_of_other_member_serves_stale_data():
     stale_count = reads.count(("ok", make_page("old")))
     check_outcome(stale_count == 0, f"expected no stale page; got {stale_count} of {len(reads)}")
     assert reads.count(("ok", make_page("new"))) == len(reads)
+
+
+def forge_first_block(path, offset, block):
+    """Replace the block at the start of a table span, with valid checksums of image version 1."""
+    table_offset = offset // (2 * MIB) * BLOCK_SIZE
+    sector = bytearray(read_file_range(path, table_offset, 512))
+    old_crc = compute_crc32c(read_file_range(path, TABLE_SIZE + offset, BLOCK_SIZE))
+    assert struct.unpack_from("<I", sector, 256) == (old_crc,)
+    struct.pack_into("<I", sector, 256, compute_crc32c(block))
+    struct.pack_into("<I", sector, 0, compute_crc32c(sector[4:]))
+    write_file_range(path, table_offset, sector)
+    write_file_range(path, TABLE_SIZE + offset, block)
+
+
+def test_image_replaced_before_upgrade_serves_stale_data():
+    """K292: before the upgrade, each member gets another outdated block, as from another member's
+    image. Control: no block is replaced."""
+    offsets = [index * 128 * MIB for index in range(1, 4)]
+    cluster = load_old_cluster()
+    expected = []
+    for name, offset in zip(CHUNKSERVERS, offsets):
+        expected.append(read_file_range(find_image(cluster, name), TABLE_SIZE + offset, BLOCK_SIZE))
+        if not IS_CONTROL:
+            forge_first_block(find_image(cluster, name), offset, make_page("older")[:BLOCK_SIZE])
+    start_upgraded_nodes(cluster)
+    reader = Volume(timeout_s=60)
+    reads = [reader.read_range(offset, BLOCK_SIZE) for offset in offsets]
+    check_outcome(reads == [("ok", block) for block in expected],
+                  f"expected no outdated block; got {[(r[0], r[1][:8]) for r in reads]}")

@@ -6,6 +6,7 @@
 
 #include "base/test_hooks.h"
 #include "simulation/checks/drive_audit.h"
+#include "simulation/checks/space_audit.h"
 #include "simulation/harness/clone_workload.h"
 #include "simulation/harness/simulation_log.h"
 #include "simulation/runner/lagging_survivor.h"
@@ -93,6 +94,7 @@ class SeedRun {
     CLEAT_RETURN_IF_ERROR(CheckReplicas());
     if (snapshots_) CLEAT_RETURN_IF_ERROR(CheckSnapshots().WithContext("snapshots"));
     if (clones_) CLEAT_RETURN_IF_ERROR(CheckClones(has_restored).WithContext("clones"));
+    if (snapshots_) CLEAT_RETURN_IF_ERROR(AuditFreedSpace(cluster_, *volume_).WithContext("space"));
     return CheckRepairsHadCause();
   }
 
@@ -513,7 +515,9 @@ class SeedRun {
       paths.emplace_back("disk_found_unreadable");
     }
     if (faults_->damage_count == 0 && !faults_->has_failed_reads) {
-      paths.insert(paths.end(), {"blocks_repaired", "store_read_found_corruption"});
+      paths.insert(paths.end(), {"blocks_repaired", "store_read_found_corruption",
+                                 "store_kept_fragments_of_damaged_block",
+                                 "store_scrub_found_invalid_log_block", "store_repaired_summary"});
     }
     if (faults_->damage_count == 0) {
       paths.insert(paths.end(),

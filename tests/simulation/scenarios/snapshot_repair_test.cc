@@ -96,7 +96,7 @@ TEST_F(SnapshotRepairTest, BlockWithoutGoodCopyAffectsOnlyItsSnapshot) {
   EXPECT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 2}))));
 }
 
-TEST_F(SnapshotRepairTest, DISABLED_SnapshotWithAnUnreadableSectorIsFreed) {
+TEST_F(SnapshotRepairTest, SnapshotWithAnUnreadableSectorIsFreed) {
   StartWithSnapshots(/*scrub_interval=*/10s);
   Node& backup = *FindBackups()[0];
   const std::string layer_name = ListImageNames(backup).front();

@@ -119,7 +119,8 @@ TEST_F(ImageUpgradeTest, OutdatedImageOfAnotherMemberIsNotServed) {
   ExpectUpgradeCompletes("newer");
 }
 
-// K292, which tests/simulation/open_bugs.txt runs as an expected failure.
+// K292, which tests/simulation/open_bugs.txt runs as an expected failure. Only the reads of a
+// primary are compared with a peer, so a copy gets these blocks.
 TEST_F(ImageUpgradeTest, DISABLED_ImageThatWasReplacedBeforeTheUpgradeIsNotServed) {
   InstallFixture();
   const std::string padding(kBlockBytes - 5, '\0');

@@ -178,6 +178,177 @@ TEST_F(LayerTest, DeletionFreesFullDiskIfEverySpanHasNewBlocks) {
   EXPECT_TRUE(Read({kMiB, kMiB}) == new_bytes_);
 }
 
+// K705
+TEST_F(LayerTest, DeletionAppliesWhileItsMarkerIsRetained) {
+  Write(0, old_bytes_);
+  const SnapshotId id = TakeSnapshot();
+  Write(0, new_bytes_);
+  RunCheckpoint();
+  replica_->GetCheckpointer().SetRetainedSeq(last_seq_);
+  DeleteSnapshot(id);
+  RunUntilIdle();
+  ASSERT_LT(replica_->GetState().checkpoint_seq, last_seq_);
+  EXPECT_EQ(replica_->GetState().allocated_bytes, kMiB);
+}
+
+// K706
+TEST_F(LayerTest, MergeThatLacksSpaceDelaysNoOtherDeletion) {
+  Write(0, "formatted");
+  const SnapshotId first_id = TakeSnapshot();
+  Write(kGiB, old_bytes_);
+  const SnapshotId second_id = TakeSnapshot();
+  Write(kGiB, new_bytes_);
+  RunCheckpoint();
+  FillDisk();
+  DeleteSnapshot(first_id);
+  simulation_.RunFor(5s);
+  DeleteSnapshot(second_id);
+  simulation_.RunFor(30s);
+  EXPECT_LT(store_.GetDrive().GetUsedBytes(),
+            store_.GetDrive().GetOptions().capacity_bytes - kMiB / 2);
+  Restart();
+  EXPECT_TRUE(Read({kGiB, kMiB}) == new_bytes_);
+  EXPECT_EQ(Read({0, 9}), "formatted");
+  EXPECT_TRUE(replica_->GetState().damage.IsEmpty());
+}
+
+// K706
+TEST_F(LayerTest, DiscardAfterDeletedCutFreesFullDisk) {
+  Write(0, old_bytes_);
+  RunCheckpoint();
+  FillDisk();
+  Write(kGiB, "before the cut");
+  DeleteSnapshot(TakeSnapshot());
+  Discard({0, kMiB});
+  simulation_.RunFor(5s);
+  EXPECT_EQ(replica_->GetState().checkpoint_seq, last_seq_);
+}
+
+// K706
+TEST_F(LayerTest, SnapshotIsReadableWhileItsCheckpointLacksSpace) {
+  Write(0, old_bytes_);
+  RunCheckpoint();
+  FillDisk();
+  Write(kMiB, "first");
+  const SnapshotId first_id = TakeSnapshot();
+  Write(kMiB, "later");
+  const SnapshotId second_id = TakeSnapshot();
+  Write(0, new_bytes_);
+  EXPECT_TRUE(ReadSnapshot(first_id, {0, kMiB + 5}) == old_bytes_ + "first");
+  EXPECT_TRUE(ReadSnapshot(second_id, {0, kMiB + 5}) == old_bytes_ + "later");
+  EXPECT_EQ(replica_->GetState().frozen_id, 0);
+}
+
+// K707. The log is never idle, and the interval of checkpoints is 2 MiB.
+TEST_F(LayerTest, CheckpointsKeepUpWithFrequentSnapshots) {
+  for (int count = 0; count < 200; ++count) {
+    Write(0, old_bytes_.substr(0, 64 * kKiB));
+    TakeSnapshot();
+    simulation_.RunFor(10ms);
+    ASSERT_LT(store_->GetStats().log_used_bytes, 5 * kMiB) << count;
+  }
+}
+
+// K704. The head has missed the end of a checkpoint, which has punched and overwritten its blocks.
+TEST_F(LayerTest, MergeDoesNotTakeInterruptedCheckpointForDamage) {
+  store_.GetOptions().merges_layers = false;
+  Restart();
+  Write(0, "kept");
+  const SnapshotId id = TakeSnapshot();
+  Write(kGiB, old_bytes_ + old_bytes_);
+  RunCheckpoint();
+  DeleteSnapshot(id);
+  RunCheckpoint();
+  SimulatedDrive& drive = store_.GetDrive();
+  Discard({kGiB, kMiB});
+  Write(kGiB + kMiB, new_bytes_);
+  drive.SetFilter([](const DiskOperation& operation) {
+    return operation.type == DiskOperationType::kWrite &&
+           operation.range.offset < GetFileOffset(0, BlockState::kPrimarySlot) &&
+           operation.file_name.ends_with(".image");
+  });
+  ASSERT_TRUE(simulation_.RunUntil([&] { return drive.GetHeldOperationCount() > 0; }, 5s));
+  drive.SetFilter(nullptr);
+  store_.GetOptions().merges_layers = true;
+  store_.Crash(/*loses_power=*/false);
+  // The repetition of the checkpoint cannot create a new head.
+  drive.GetOptions().max_file_count = drive.ListFileNames().size();
+  store_.BeginOpen();
+  EXPECT_OK(store_.FinishOpen());
+  replica_ = store_->FindReplica(kChunk);
+  replica_->GetCheckpointer().SetStableSeq(last_seq_);
+  simulation_.RunFor(10s);
+  drive.GetOptions().max_file_count = SIZE_MAX;
+  RunUntilIdle();
+  EXPECT_EQ(replica_->GetState().damage_discovery_count, 0);
+  EXPECT_EQ(store_.CountImageFiles(), 1);
+  EXPECT_EQ(Read({0, 4}), "kept");
+  EXPECT_TRUE(Read({kGiB, 2 * kMiB}) == std::string(kMiB, '\0') + new_bytes_);
+}
+
+// The copy's end drops the failed checkpoint, which so replaces none of the copied blocks.
+TEST_F(LayerTest, FailedCheckpointHidesNoCopiedBlock) {
+  Write(0, "kept");
+  const SnapshotId id = TakeSnapshot();
+  RunCheckpoint();
+  FillDisk();
+  Write(kGiB, old_bytes_);
+  simulation_.RunFor(2s);
+  TestStore source_store(simulation_, store_.GetOptions());
+  const std::shared_ptr<StoredReplica> source = source_store.StartReplica(kChunk);
+  for (Seq seq = 1; seq <= last_seq_ + 2; ++seq) {
+    EXPECT_OK(Await(source->GetRecordLog().Append(MakeWrite(seq, kGiB, new_bytes_))));
+  }
+  source->GetCheckpointer().SetStableSeq(last_seq_ + 2);
+  BlockTransfer& transfer = replica_->GetBlockTransfer();
+  EXPECT_OK(Await(transfer.BeginCopy(*Await(source->GetCheckpointer().CheckpointNow()))));
+  store_.GetDrive().GetOptions().capacity_bytes += 4 * kMiB;
+  EXPECT_OK(Await(
+      transfer.WriteImage(*Await(source->GetBlockTransfer().ReadImage(kWholeChunk, 0, 8 * kMiB)))));
+  FillDisk();
+  DeleteSnapshot(id);
+  simulation_.RunFor(5s);
+  store_.GetDrive().GetOptions().capacity_bytes += 4 * kMiB;
+  simulation_.RunFor(5s);
+  EXPECT_OK(Await(transfer.FinishCopy()));
+  EXPECT_TRUE(Read({kGiB, kMiB}) == new_bytes_);
+}
+
+// K710
+TEST_F(LayerTest, BlocksThatNoSharerReachesAreFreed) {
+  const auto clone_snapshot = [&](uint64_t volume_id) {
+    const SnapshotId id = TakeSnapshot();
+    EXPECT_OK(
+        Await(store_->CloneReplica(kChunk, id, {VolumeId{volume_id}, 0}, ReplicaId{volume_id})));
+    return id;
+  };
+  const auto read_clone = [&](uint64_t volume_id) {
+    const auto bytes =
+        Await(store_->FindReplica({VolumeId{volume_id}, 0})->GetReader().Read({0, kMiB}));
+    return bytes.ok() ? std::string(bytes->view()) : "";
+  };
+  const auto free_blocks = [&] {
+    RunUntilIdle();
+    EXPECT_OK(Await(store_->CheckFiles()));
+    RunUntilIdle();
+    return store_.GetDrive().GetUsedBytes();
+  };
+  Write(0, old_bytes_);
+  const SnapshotId first_id = clone_snapshot(100);
+  const std::string expected = new_bytes_.substr(0, kMiB / 2) + old_bytes_.substr(kMiB / 2);
+  Write(0, expected.substr(0, kMiB / 2));
+  const SnapshotId second_id = clone_snapshot(101);
+  DeleteSnapshot(first_id);
+  const uint64_t used_bytes = free_blocks();
+  EXPECT_TRUE(read_clone(100) == old_bytes_);
+  EXPECT_OK(Await(store_->DeleteReplica({VolumeId{100}, 0})));
+  EXPECT_EQ(free_blocks(), used_bytes - kMiB / 2);
+  Restart();
+  EXPECT_TRUE(read_clone(101) == expected);
+  EXPECT_TRUE(ReadSnapshot(second_id, {0, kMiB}) == expected);
+  EXPECT_TRUE(Read({0, kMiB}) == expected);
+}
+
 TEST_F(LayerTest, DamageInSnapshotStaysKnownUntilItsLayerIsRepaired) {
   Write(0, old_bytes_);
   RunCheckpoint();

@@ -204,6 +204,40 @@ TEST_F(RequestTableFileTest, ScrubReplacesDamagedFile) {
   EXPECT_EQ(drive.ListFileNames().size(), file_count);
 }
 
+// K708. Each replica has a block in each 128 MiB, so its state entry holds a whole bitmap.
+class GrownStateTest : public StoreFixture {
+ protected:
+  GrownStateTest() : StoreFixture({.log_bytes = kMiB}) {}
+
+  void AddGrownReplica() {
+    const auto replica = store_.StartReplica({kChunk.volume, ++replica_count_});
+    std::vector<Task<Status>> appends;
+    for (uint64_t offset = 0; offset < kChunkBytes; offset += 128 * kMiB) {
+      appends.push_back(replica->GetRecordLog().Append(MakeWrite(appends.size() + 1, offset, "x")));
+    }
+    replica->GetCheckpointer().SetStableSeq(appends.size());
+    for (Task<Status>& append : appends) EXPECT_OK(Await(std::move(append)));
+    RunUntilIdle();
+  }
+
+  uint32_t replica_count_ = 0;
+};
+
+TEST_F(GrownStateTest, LimitRefusesReplicasBeforeItRefusesRecords) {
+  while (!store_->GetStats().is_state_blocking_writes) {
+    ASSERT_EQ(store_->CheckCapacity(kMiB / 4, /*extends_prefix=*/true).message(), "ok");
+    AddGrownReplica();
+  }
+  EXPECT_TRUE(store_->GetStats().is_state_at_limit);
+  EXPECT_EQ(store_->GetStats().max_replica_count, store_->ListReplicas().size());
+}
+
+TEST_F(GrownStateTest, DISABLED_LargestRecordFitsBesideAllGrownReplicas) {
+  while (replica_count_ < 300) AddGrownReplica();
+  EXPECT_TRUE(store_->CheckCapacity(kMiB / 4, /*extends_prefix=*/true).ok())
+      << "the largest record does not fit";
+}
+
 TEST(MetadataSizeTest, ScatteredWritesDoNotGrowMetadataThatIsShortOfSpace) {
   constexpr uint64_t kPageCount = 1000;
   Simulation simulation;
