@@ -2,10 +2,22 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
+
 #include "controller/metadata/metadata_keys.h"
 #include "rpc/node_name.h"
 
 namespace cleat {
+namespace {
+
+// The name of a chunkserver stands for all its disks.
+bool IsNodeListed(const NodeNames& names, const std::string& node_name) {
+  return std::ranges::any_of(names, [&](const std::string& name) {
+    return name == node_name || name == GetChunkserverName(node_name);
+  });
+}
+
+}  // namespace
 
 proto::NodeRecord MakeAwaitedNode(const ClusterState& state, NodeId id, std::string name) {
   proto::NodeRecord record;
@@ -13,6 +25,7 @@ proto::NodeRecord MakeAwaitedNode(const ClusterState& state, NodeId id, std::str
     record = node->record;
     record.set_state(proto::NodeRecord::ACTIVE);
     record.clear_removal_token();
+    record.clear_is_declared_lost();
   } else {
     record.set_node_id(id.value);
     record.set_name(std::move(name));
@@ -39,7 +52,7 @@ Status ValidateNodeList(const NodeNames& names, const ClusterState& backup) {
     const std::string& name = node->record.name();
     // A node that only a chunk's record has named has a name that is not its own.
     if (!node->IsRemoved() && !node->IsBeingRemoved() && ComputeNodeId(name) == node->id &&
-        !listed_names.contains(name) && !listed_names.contains(GetChunkserverName(name))) {
+        !IsNodeListed(names, name)) {
       missing_names.insert(name);
     }
   }
@@ -56,6 +69,13 @@ void AddListedNodes(const NodeNames& names, const ClusterState& backup, Metadata
     const NodeState* node = backup.FindNode(id);
     if (node != nullptr && !node->IsRemoved() && !node->IsBeingRemoved()) continue;
     entries[MakeNodeKey(id)].value = MakeAwaitedNode(backup, id, name).SerializeAsString();
+  }
+  // The removal of an unlisted node has finished since the backup, or the node is lost.
+  for (const NodeState* node : backup.GetNodes()) {
+    if (!node->IsBeingRemoved() || IsNodeListed(names, node->record.name())) continue;
+    proto::NodeRecord record = node->record;
+    record.set_is_declared_lost(true);
+    entries[MakeNodeKey(node->id)].value = record.SerializeAsString();
   }
 }
 

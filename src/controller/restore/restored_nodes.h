@@ -18,7 +18,8 @@ proto::NodeRecord MakeAwaitedNode(const ClusterState& state, NodeId id, std::str
 // Fails if `names` is empty, has an invalid or repeated name, or lacks a node of `backup`.
 Status ValidateNodeList(const NodeNames& names, const ClusterState& backup);
 
-// Puts each of `names` in service in `entries`, from which `backup` was loaded.
+// Puts each of `names` in service in `entries`, from which `backup` was loaded. Declares lost each
+// other node that is being removed.
 void AddListedNodes(const NodeNames& names, const ClusterState& backup, MetadataSnapshot& entries);
 
 }  // namespace cleat

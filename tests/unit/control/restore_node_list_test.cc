@@ -84,6 +84,22 @@ TEST_F(NodeListRestoreTest, ListedNodeThatTheBackupHasAsRemovedIsAwaited) {
   EXPECT_TRUE(EachChunkContains("old"));
 }
 
+// K871
+TEST_F(NodeListRestoreTest, ListedNodeThatTheBackupDeclaresLostIsAwaited) {
+  TestNode& spare = AddNode("spare", "rack0");
+  StartNode(spare);
+  simulation_.RunFor(2s);
+  spare.machine->LosePower();
+  simulation_.RunFor(10s);
+  RemoveNode("spare");
+  ASSERT_TRUE(WaitUntil([&] { return DescribeNode("spare").name().empty(); }));
+  backup_ = BackUp();
+  ASSERT_TRUE(RestoreWithNodes({"node0", "node1", "node2", "spare"}).ok());
+  ExpectWaitFor("spare");
+  StartNode(spare);
+  EXPECT_TRUE(EachChunkContains("old"));
+}
+
 TEST_F(NodeListRestoreTest, NodeThatMissedItsFirstRegistrationResponseIsAdmitted) {
   TestNode& node = AddNode("new", "rack0");
   etcds_.back().SetCommitObserver([&](const Transaction& commit) {
