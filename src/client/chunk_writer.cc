@@ -37,6 +37,12 @@ std::vector<UnansweredWrite> ChunkWriter::ListUnansweredWrites() const {
   return writes;
 }
 
+bool ChunkWriter::HasSentIncompleteWrite() const {
+  // SendIfPossible clears `issue_time`.
+  return std::ranges::any_of(entries_,
+                             [](const auto& entry) { return entry && !entry->write.issue_time; });
+}
+
 ChunkWriter::WriteIndex ChunkWriter::Add(ChunkWrite write) {
   const WriteIndex index = first_index_ + entries_.size();
   Entry& entry = *entries_.emplace_back(std::make_unique<Entry>(*this, index, std::move(write)));

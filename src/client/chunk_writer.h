@@ -58,6 +58,8 @@ class ChunkWriter {
   bool IsIdle() const { return entries_.empty(); }
   // Returns the incomplete writes that may be committed, with the IDs that the primary knows.
   std::vector<UnansweredWrite> ListUnansweredWrites() const;
+  // Whether an incomplete write has ever been sent, even if it is now held or refused.
+  bool HasSentIncompleteWrite() const;
   // Fixes the write's position in the order. It is sent only after Release.
   WriteIndex Add(ChunkWrite write);
   // Never calls the listener inline.

@@ -6,6 +6,8 @@ proto::ReportUseRequest VolumeUse::BuildReport() {
   proto::ReportUseRequest request = identity_;
   const std::span<AcknowledgedRecords> records = router_.GetAcknowledgedRecords();
   for (const auto& [chunk_index, epoch] : GetWitnessRequests().TakeRequests()) {
+    // The answer would promise to repeat that write, which a reader may have seen.
+    if (writer_.HasAbandonedWrite(chunk_index)) continue;
     // The writer has sent nothing to a chunk that a resize has added without its knowledge.
     if (chunk_index < records.size()) records[chunk_index].SealEpoch(epoch);
     proto::WitnessReport& report = AddWitnessReport(request, chunk_index);
@@ -23,11 +25,9 @@ proto::ReportUseRequest VolumeUse::BuildCloseReport() {
   const std::span<const AcknowledgedRecords> records = router_.GetAcknowledgedRecords();
   for (uint64_t chunk_index = 0; chunk_index < records.size(); ++chunk_index) {
     if (!records[chunk_index].GetRuns().empty()) AddWitnessReport(request, chunk_index);
-    // A reader may have seen such a write, and nobody will repeat it.
-    if (!writer_.ListUnansweredWrites(chunk_index).empty()) {
-      request.set_has_unidentified_acknowledgments(true);
-    }
   }
+  // A reader may have seen such a write, and nobody will repeat it.
+  request.set_has_unidentified_acknowledgments(writer_.HasUnacknowledgedWrite());
   return request;
 }
 

@@ -57,6 +57,13 @@ std::vector<UnansweredWrite> VolumeWriter::ListUnansweredWrites(uint64_t chunk_i
   return writer->second.ListUnansweredWrites();
 }
 
+bool VolumeWriter::HasUnacknowledgedWrite() const {
+  return !abandoned_chunk_indexes_.empty() ||
+         std::ranges::any_of(chunk_writers_, [](const auto& entry) {
+           return entry.second.HasSentIncompleteWrite();
+         });
+}
+
 void VolumeWriter::HandleWriteFinished(uint64_t chunk_index, RequestId request_id,
                                        const Status& status) {
   Request& request = requests_.at(request_id);
@@ -223,6 +230,9 @@ void VolumeWriter::RememberFailure(RequestId request_id, const Status& status) {
 Task<> VolumeWriter::FailRequestsWithVolume() {
   co_await router_.WaitForFailure();
   size_checks_.CancelAll();
+  for (const auto& [chunk_index, writer] : chunk_writers_) {
+    if (writer.HasSentIncompleteWrite()) abandoned_chunk_indexes_.insert(chunk_index);
+  }
   chunk_writers_.clear();
   queue_ = {};
   absl::btree_set<RequestId> request_ids;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/node_hash_map.h>
 
 #include <list>
@@ -33,6 +34,12 @@ class VolumeWriter final : private ChunkWriter::Listener {
   void DisableWriteCancellation() { may_cancel_writes_ = false; }
   // See ChunkWriter.
   std::vector<UnansweredWrite> ListUnansweredWrites(uint64_t chunk_index) const;
+  // Whether the failure of the handle has ended a write to the chunk that may be committed.
+  bool HasAbandonedWrite(uint64_t chunk_index) const {
+    return abandoned_chunk_indexes_.contains(chunk_index);
+  }
+  // Whether a write to any chunk may be committed without an acknowledgment.
+  bool HasUnacknowledgedWrite() const;
 
  private:
   struct Waiter {
@@ -101,6 +108,7 @@ class VolumeWriter final : private ChunkWriter::Listener {
   bool needs_reserve_ = false;  // See ChunkWriter.
   ByteBudget dependent_budget_{kPriorityBudgetCost / 3};
   std::map<uint64_t, ChunkWriter> chunk_writers_;
+  absl::btree_set<uint64_t> abandoned_chunk_indexes_;
   TaskGroup size_checks_;
   Task<> failure_watcher_;
 };
