@@ -2,6 +2,7 @@
 
 #include "base/task_group.h"
 #include "chunkserver/node/replica_cloner.h"
+#include "io/overlay_disk.h"
 #include "replication/peer_support.h"
 #include "store/migration/log_migration.h"
 #include "store/retrying_disk.h"
@@ -44,6 +45,22 @@ struct ShardHost::Remote {
     position = store->GetStats().position;
     stored_version = store->GetAssignmentVersion();
     co_return store->GetPositionOffsets();
+  }
+
+  Task<Result<std::map<ChunkId, ReplicaId>>> InspectStore() {
+    disk.SetRetriesReads(true);
+    CLEAT_CO_ASSIGN_OR_RETURN(const auto overlay,
+                              co_await OpenOverlayDisk(thread.runtime->clock, disk));
+    StoreOptions overlay_options = options;
+    overlay_options.upgrades_images = overlay_options.merges_layers = false;
+    CLEAT_CO_ASSIGN_OR_RETURN(const auto overlay_store,
+                              co_await Store::Open(*thread.runtime, *overlay, overlay_options));
+    position = overlay_store->GetStats().position;
+    std::map<ChunkId, ReplicaId> replica_ids;
+    for (const ChunkId chunk : overlay_store->ListReplicas()) {
+      replica_ids[chunk] = overlay_store->FindReplica(chunk)->GetState().replica_id;
+    }
+    co_return replica_ids;
   }
 
   void StartShard(const ShardOptions& shard_options) {
@@ -215,6 +232,11 @@ Task<Status> ShardHost::OpenStore(uint32_t log_count) {
       position_offsets_, co_await Call<Result<std::vector<uint64_t>>>(
                              [log_count](Remote& remote) { return remote.OpenStore(log_count); }));
   co_return Status();
+}
+
+Task<Result<std::map<ChunkId, ReplicaId>>> ShardHost::InspectStore() {
+  return Call<Result<std::map<ChunkId, ReplicaId>>>(
+      [](Remote& remote) { return remote.InspectStore(); });
 }
 
 Task<> ShardHost::StartShard(ShardOptions options) {

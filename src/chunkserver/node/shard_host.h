@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "chunkserver/node/chunkserver.h"
@@ -18,6 +19,9 @@ class ShardHost {
   Task<Status> FormatStore();
   // First merges the logs of `log_count` shards.
   Task<Status> OpenStore(uint32_t log_count);
+  // Recovers a store with one log in memory, and changes no file. Sets GetPosition, and returns the
+  // ID of each replica.
+  Task<Result<std::map<ChunkId, ReplicaId>>> InspectStore();
   // Requires an open store.
   Task<> StartShard(ShardOptions options);
   // Destroys the shard and the store. The next two then do nothing.

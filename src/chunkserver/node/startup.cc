@@ -67,8 +67,7 @@ class Startup {
       if (!identity_.is_formatted()) CLEAT_CO_RETURN_IF_ERROR(co_await FormatStore());
       CLEAT_CO_RETURN_IF_ERROR(co_await OpenStore());
     } else if (!context_.disk.GetAttributes(GetLogFileName(1)).ok()) {
-      // M3. Only the log's position can show that this is the node's disk, and no earlier copy.
-      std::ignore = co_await context_.shard.OpenStore(/*log_count=*/1);
+      CLEAT_CO_RETURN_IF_ERROR(co_await InspectUnidentifiedStore());
     }
     co_await version_load;
     CLEAT_CO_RETURN_IF_ERROR(co_await Register());
@@ -112,6 +111,29 @@ class Startup {
               identity_.node_name(), context_.options.name};
     }
     return {};
+  }
+
+  // M3. Without the identity file, only the store shows whose directory this is. The controller
+  // judges the log's position, which stays zero if the store does not open.
+  Task<Status> InspectUnidentifiedStore() {
+    const auto replica_ids = co_await context_.shard.InspectStore();
+    if (!replica_ids.ok()) {
+      spdlog::error("a store does not open: {}", replica_ids.status());
+      co_return Status();
+    }
+    RecordArchive archive(context_, nullptr);
+    co_await archive.Load();
+    for (const auto& [chunk, replica_id] : *replica_ids) {
+      const ChunkRecord* record = archive.Find(chunk);
+      if (record == nullptr) continue;
+      const auto replica = std::ranges::find(record->replicas, replica_id, &ReplicaRecord::id);
+      if (replica != record->replicas.end() && replica->node != context_.id) {
+        co_return Status(StatusCode::kConflict,
+                         "the data directory belongs to the node with ID {:016x}, not to {}",
+                         replica->node.value, context_.options.name);
+      }
+    }
+    co_return Status();
   }
 
   Task<Status> CheckDirectoryIsEmpty() {

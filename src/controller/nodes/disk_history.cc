@@ -57,6 +57,22 @@ bool IsDiskNamedByChunk(const NodeState& node, uint64_t disk_id) {
       node.chunks, [&](const auto& entry) { return HasReplicaOnDisk(*entry.second, disk_id); });
 }
 
+// Whether the directory's `chunk_records` assign its replicas to another disk than the current one.
+// A disk that has just taken a new ID still has the records of its former ID.
+bool HasRecordsOfOtherDisk(const NodeState& node, const proto::RegisterRequest& request) {
+  const auto records = DecodeChunkRecords(request.chunk_records());
+  if (!records.ok()) return false;
+  const bool has_replicas = IsDiskNamedByChunk(node, node.record.disk_id());
+  bool has_other_disk = false;
+  for (const ChunkRecord& record : *records) {
+    const auto own = std::ranges::find(record.replicas, node.id, &ReplicaRecord::node);
+    if (own == record.replicas.end() || !own->disk) continue;
+    if (own->disk == node.GetDisk()) return false;
+    has_other_disk |= has_replicas || FindFormerDisk(node, own->disk) == nullptr;
+  }
+  return has_other_disk;
+}
+
 }  // namespace
 
 bool IsOwnDirectory(const ClusterState& state, const NodeState& node,
@@ -69,10 +85,12 @@ bool IsOwnDirectory(const ClusterState& state, const NodeState& node,
         identity.registered_boot_count() == 0 && !state.IsReconciled(node);
     return has_never_served || IsDiskCurrent(state, node, request, peer_positions);
   }
-  // With a damaged identity file, only the log's position tells the disk from an earlier copy.
+  // With a damaged identity file, the log's position tells the disk from an earlier copy, and the
+  // chunk records tell it from another disk.
   const bool has_damaged_identity =
       request.is_damaged() && request.is_new_disk() &&
-      (node.positions.empty() || request.positions(0) >= node.positions.front());
+      (node.positions.empty() ||
+       (request.positions(0) >= node.positions.front() && !HasRecordsOfOtherDisk(node, request)));
   // The record was restored from a backup that is older than the directory's admission.
   const bool is_newer_than_record = identity.registered_boot_count() > node.record.boot_count() ||
                                     (IsDiskFromBeforeRestore(state, request) &&

@@ -1,9 +1,10 @@
-#include "cli/inspect/overlay_disk.h"
+#include "io/overlay_disk.h"
 
 #include <fcntl.h>
 #include <unistd.h>
 
 #include <cstring>
+#include <functional>
 #include <map>
 
 #include "io/unique_fd.h"
@@ -20,14 +21,49 @@ Task<T> CompleteLater(Clock& clock, T result) {
   co_return std::move(result);
 }
 
-class OverlayFile final : public File {
+// Reads the original contents of one file, as File::Read does. It keeps no descriptor, because a
+// directory may have more files than the process may open.
+using OriginalReader = std::function<Task<Result<Buffer>>(ByteRange)>;
+
+Buffer AllocateZeros(size_t size_bytes) {
+  Buffer data = Buffer::AllocateAligned(size_bytes);
+  std::memset(data.data(), 0, data.size());
+  return data;
+}
+
+Result<Buffer> ReadFromPath(const fs::path& path, ByteRange range) {
+  Buffer data = AllocateZeros(range.length);
+  const UniqueFd file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  for (size_t position = 0; position < data.size();) {
+    const ssize_t count = !file ? -1
+                                : pread(file.get(), data.data() + position, data.size() - position,
+                                        static_cast<off_t>(range.offset + position));
+    if (count < 0) return Status::FromErrno(errno, fmt::format("cannot read {}", path.string()));
+    if (count == 0) break;
+    position += count;
+  }
+  return data;
+}
+
+Task<Result<Buffer>> ReadFromDisk(Disk& disk, std::string name, ByteRange range) {
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto file, co_await disk.Open(name, OpenMode::kExisting));
+  co_return co_await file->Read(range);
+}
+
+class OverlayFile final : public File, public std::enable_shared_from_this<OverlayFile> {
  public:
-  // `path` is empty for a new file.
-  OverlayFile(Clock& clock, fs::path path, uint64_t size_bytes)
-      : clock_(clock), path_(std::move(path)), size_bytes_(size_bytes) {}
+  // `read_original` is null for a new file.
+  OverlayFile(Clock& clock, OriginalReader read_original, uint64_t size_bytes)
+      : clock_(clock), read_original_(std::move(read_original)), size_bytes_(size_bytes) {}
 
   Task<Result<Buffer>> Read(ByteRange range) override {
-    return CompleteLater(clock_, ReadNow(range));
+    const auto self = shared_from_this();  // The operation may outlive the caller's reference.
+    Task<Result<Buffer>> read =
+        read_original_ ? read_original_(range)
+                       : CompleteLater<Result<Buffer>>(clock_, AllocateZeros(range.length));
+    CLEAT_CO_ASSIGN_OR_RETURN(Buffer data, co_await read);
+    ApplyChanges(range, data);
+    co_return data;
   }
 
   Task<Status> Write(uint64_t offset, std::vector<Buffer> buffers, Durability) override {
@@ -58,10 +94,7 @@ class OverlayFile final : public File {
   }
 
  private:
-  Result<Buffer> ReadNow(ByteRange range) const {
-    Buffer data = Buffer::AllocateAligned(range.length);
-    std::memset(data.data(), 0, data.size());
-    if (!path_.empty()) CLEAT_RETURN_IF_ERROR(ReadOriginal(range.offset, data));
+  void ApplyChanges(ByteRange range, const Buffer& data) const {
     for (const ByteRange hole : holes_) {
       const ByteRange part = hole.Intersect(range);
       if (!part.empty()) std::memset(data.data() + (part.offset - range.offset), 0, part.length);
@@ -70,26 +103,10 @@ class OverlayFile final : public File {
          block != written_blocks_.end() && block->first < range.end(); ++block) {
       std::memcpy(data.data() + (block->first - range.offset), block->second.data(), kBlockBytes);
     }
-    return data;
-  }
-
-  // Keeps no descriptor, because a directory may have more files than the process may open.
-  Status ReadOriginal(uint64_t offset, const Buffer& data) const {
-    const UniqueFd file(open(path_.c_str(), O_RDONLY | O_CLOEXEC));
-    for (size_t position = 0; position < data.size();) {
-      const ssize_t count = !file
-                                ? -1
-                                : pread(file.get(), data.data() + position, data.size() - position,
-                                        static_cast<off_t>(offset + position));
-      if (count < 0) return Status::FromErrno(errno, fmt::format("cannot read {}", path_.string()));
-      if (count == 0) break;
-      position += count;
-    }
-    return {};
   }
 
   Clock& clock_;
-  fs::path path_;
+  OriginalReader read_original_;
   uint64_t size_bytes_;
   std::vector<ByteRange> holes_;
   std::map<uint64_t, Buffer> written_blocks_;  // By offset. They hide the holes.
@@ -99,8 +116,9 @@ class OverlayDisk final : public Disk {
  public:
   explicit OverlayDisk(Clock& clock) : clock_(clock) {}
 
-  void AddFile(const std::string& name, const fs::path& path, uint64_t size_bytes) {
-    files_.try_emplace(name, std::make_shared<OverlayFile>(clock_, path, size_bytes));
+  void AddFile(const std::string& name, OriginalReader read_original, uint64_t size_bytes) {
+    files_.try_emplace(name,
+                       std::make_shared<OverlayFile>(clock_, std::move(read_original), size_bytes));
   }
 
   Task<Result<std::shared_ptr<File>>> Open(std::string name, OpenMode mode) override {
@@ -154,13 +172,30 @@ Result<std::unique_ptr<Disk>> OpenOverlayDisk(Clock& clock, const fs::path& dire
   auto disk = std::make_unique<OverlayDisk>(clock);
   try {
     for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-      if (entry.is_regular_file()) disk->AddFile(entry.path().filename(), entry, entry.file_size());
+      if (!entry.is_regular_file()) continue;
+      const auto read_original = [&clock, path = entry.path()](ByteRange range) {
+        return CompleteLater(clock, ReadFromPath(path, range));
+      };
+      disk->AddFile(entry.path().filename(), read_original, entry.file_size());
     }
   } catch (const fs::filesystem_error& error) {
     return Status::FromErrno(error.code().value(),
                              fmt::format("cannot list {}", directory.string()));
   }
   return disk;
+}
+
+Task<Result<std::unique_ptr<Disk>>> OpenOverlayDisk(Clock& clock, Disk& base) {
+  auto disk = std::make_unique<OverlayDisk>(clock);
+  CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<std::string> names, co_await base.ListFiles());
+  for (const std::string& name : names) {
+    CLEAT_CO_ASSIGN_OR_RETURN(const FileAttributes attributes, base.GetAttributes(name));
+    const auto read_original = [&base, name](ByteRange range) {
+      return ReadFromDisk(base, name, range);
+    };
+    disk->AddFile(name, read_original, attributes.size_bytes);
+  }
+  co_return std::unique_ptr<Disk>(std::move(disk));
 }
 
 }  // namespace cleat

@@ -1,0 +1,14 @@
+# K874: a former disk with a damaged identity file was admitted
+
+**Found by** an independent test of the fix of [K652](k652-stale-copy-with-damaged-identity.md) (model-run). Release 0.3.0 has it too.
+
+**How it showed.** A node started on its former disk, whose log was longer and whose identity file had a flipped bit. That disk was erased and admitted, and the real one was then refused.
+
+**Cause.** The controller compared the positions of two unrelated logs.
+
+**Fix.** The file `chunk-records` names the node and the disk of each replica. The node does not start if it assigns a replica of the store to another node. The controller refuses the directory if it names
+only other disks of this node, as a former disk or another cluster's does. A former ID is accepted while the current one has no replica, since a disk that has just taken a new ID still has the old records.
+
+**What remains.** Only the position is compared if both copies of `chunk-records` are empty or damaged too. After a restore, no position is known until the node has registered, and the controller accepts the directory.
+
+**Tests.** `WitnessTest.DirectoryOfAnotherNodeWithADamagedIdentityIsRefused`, and `test_former_disk_with_damaged_identity_is_admitted` with real processes.
