@@ -11,7 +11,7 @@ to a merge. The transaction that ends the round stores the positions for later l
 
 - They are kept apart from the closed writers' acknowledgments, which count as proof that a writer has reported since a restore.
 - The first design compared all epochs at the end of the round. With many chunks and continuous handovers, such a round might never end. Keeping each position in memory from its report needs no such moment.
-- A primary of 0.3.0 reports no `seq`. Its position counts as beyond every record of that epoch, so a merge waits for the third member until a later epoch has started.
+- A primary of 0.3.0 reports no `seq`. Its position counts as beyond every record of that epoch, so a merge waits for the third member until a later epoch has started, which the leader now requests ([K870](k870-marker-without-seq.md)).
 
 **Cost.** Two more integers for each chunk in the record of a volume with snapshots. No further transaction or message.
 

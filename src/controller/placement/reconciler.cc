@@ -9,6 +9,7 @@
 #include "controller/placement/reported_health.h"
 #include "controller/restore/restored_replicas.h"
 #include "controller/volumes/witness_service.h"
+#include "replication/log_runs.h"
 #include "rpc/heartbeat_methods.h"
 
 namespace cleat {
@@ -28,6 +29,17 @@ constexpr Duration kDeferralDelay = 500ms;
 // Every running node has reached a new leader by then.
 constexpr Duration kDegradedPlacementDelay = 5s;
 constexpr Duration kRepairSchedulingDelay = 2ms;
+
+// M5. A primary of release 0.3.0 names no seq for a marker, so no merge of that epoch has a
+// witness.
+bool HasMarkerWithoutSeq(const ChunkState& chunk) {
+  return chunk.marker_position.seq == kMaxSeq && chunk.marker_position.epoch == chunk.record.epoch;
+}
+
+// Such a round needs a report from each chunk's current epoch, so an epoch change would repeat it.
+bool IsMarkingAfterForcedRecovery(const ClusterState& state, const ChunkState& chunk) {
+  return state.FindVolume(chunk.record.chunk.volume)->record.has_max_intact_snapshot_id();
+}
 constexpr Duration kLearnerTimeout = 30s;
 // A heartbeat that arrives this long after an event has measured the free space after it.
 constexpr Duration kHeartbeatTransitTime = 250ms;
@@ -252,6 +264,8 @@ void Reconciler::AdvanceGrant(ChunkState& chunk) {
     EvacuatePrimary(chunk, *successor);
   } else if (const std::optional<uint8_t> member = FindBetterConnectedMember(chunk)) {
     EvacuatePrimary(chunk, *member);
+  } else if (HasMarkerWithoutSeq(chunk) && !IsMarkingAfterForcedRecovery(state_, chunk)) {
+    EvacuatePrimary(chunk, record.primary_index);
   } else if (record.HasLearner()) {
     AdvanceLearner(chunk);
   } else if (const std::optional<RepairNeed> need = FindRepairNeed(chunk); need) {

@@ -381,6 +381,26 @@ TEST_F(WitnessTest, SnapshotNeedsNoThirdMember) {
   EXPECT_EQ(ReadText(), "new");
 }
 
+// K870
+TEST_F(WitnessTest, SnapshotOfAnOldPrimaryNeedsNoThirdMember) {
+  simulation_.GetNetwork().SetFilter([](const auto&, const auto&, const Message& message) {
+    if (auto response = MatchResponse(message, kMarkSnapshots)) {
+      response->body.clear_stable_seqs();  // As in release 0.3.0.
+      const_cast<Message&>(message).header = EncodeHeader(GetEnvelope(message), response->body);
+    }
+    return FilterAction::kDeliver;
+  });
+  const Epoch old_epoch = DescribeFirstChunk().epoch();
+  CreateSnapshotWithoutLaggingNode();
+  simulation_.RunFor(1s);
+  const Epoch new_epoch = DescribeFirstChunk().epoch();
+  EXPECT_GT(new_epoch, old_epoch);
+  simulation_.RunFor(5s);
+  EXPECT_EQ(DescribeFirstChunk().epoch(), new_epoch);
+  RestartWithoutPrimary();
+  EXPECT_EQ(ReadText(), "new");
+}
+
 // K647
 TEST_F(WitnessTest, LateOpenOfAClosedWriterIsNotAwaited) {
   const proto::OpenVolumeRequest request = StartWriterAndCaptureOpen();
@@ -506,6 +526,24 @@ TEST_F(WitnessTest, EarlierCopyWithADamagedIdentityIsRefused) {
   StartNode(*backup_);
   simulation_.RunFor(20s);
   EXPECT_THAT(GetStatusText(), HasSubstr("cleat node replace-disk " + backup_->name));
+  backup_->machine->LosePower();
+  drive.RestoreSnapshot(disk);
+  StartNode(*backup_);
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
+// K874
+TEST_F(WitnessTest, DirectoryOfAnotherNodeWithADamagedIdentityIsRefused) {
+  backup_->machine->LosePower();
+  ASSERT_TRUE(WriteText("new").ok());
+  simulation_.RunFor(5s);
+  SimulatedDrive& drive = backup_->machine->GetDrive();
+  const DriveSnapshot disk = drive.TakeSnapshot();
+  drive.RestoreCopy(primary_->machine->GetDrive().TakeSnapshot());
+  drive.CorruptByte("identity", 20);
+  StartNode(*backup_);
+  simulation_.RunFor(20s);
+  EXPECT_THAT(backup_->fatal_error.message(), HasSubstr("belongs to the node with ID"));
   backup_->machine->LosePower();
   drive.RestoreSnapshot(disk);
   StartNode(*backup_);
