@@ -4,6 +4,7 @@ import contextlib
 import queue
 import socket
 import time
+from collections.abc import Callable
 
 from testbed.processes import start_thread
 from testbed.units import MIB
@@ -19,6 +20,8 @@ class TcpProxy:
         self.is_forwarding = True
         # The old and the new bytes. Applied to the first segment that has the old, then cleared.
         self.replacement: tuple[bytes, bytes] | None = None
+        # Called with each segment that has been sent to `target_port`.
+        self.on_request_sent: Callable[[bytes], None] = lambda data: None
         self.sockets: list[socket.socket] = []
         listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{listener.getsockname()[1]}"
@@ -39,7 +42,7 @@ class TcpProxy:
             target.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             segments: Segments = queue.Queue()
             start_thread(self.receive_segments, source, segments)
-            start_thread(self.send_segments, target, segments)
+            start_thread(self.send_segments, target, segments, target is server)
 
     def receive_segments(self, source: socket.socket, segments: Segments) -> None:
         with contextlib.suppress(OSError):
@@ -49,7 +52,7 @@ class TcpProxy:
                 segments.put((time.monotonic() + self.delay_s, data))
         segments.put((time.monotonic() + self.delay_s, b""))
 
-    def send_segments(self, target: socket.socket, segments: Segments) -> None:
+    def send_segments(self, target: socket.socket, segments: Segments, is_server: bool) -> None:
         with contextlib.suppress(OSError):
             while True:
                 send_time, data = segments.get()
@@ -58,6 +61,8 @@ class TcpProxy:
                     target.shutdown(socket.SHUT_RDWR)
                     return
                 target.sendall(data)
+                if is_server:
+                    self.on_request_sent(data)
 
     def close_connections(self) -> None:
         """Close every connection, and each new one until `is_forwarding` is set."""

@@ -1,6 +1,7 @@
 """A delayed copy of an open changes which writer is the witness of a merge (M5)."""
 
 import signal
+import time
 
 import pytest
 
@@ -16,6 +17,7 @@ from testbed.timing import poll_until
 from testbed.units import PAGE_SIZE
 
 LINK_DELAY_S = 7
+WRITER_OPEN_BYTES = b"a writer in"  # From the description of the volume's user.
 
 
 def get_writer_epoch(cluster):
@@ -30,17 +32,20 @@ def open_two_writers(cluster):
     config = cluster.directory / "proxied.toml"
     config.write_text(cluster.config.read_text().replace(leader.address, proxy.address))
     client = Volume(config=config).client
+    sent_segments = []
+    proxy.on_request_sent = sent_segments.append
     proxy.delay_s = 0 if IS_CONTROL else LINK_DELAY_S
     fenced_writer = Volume(is_writer=True, client=client)
     proxy.delay_s = 0
     write_pages(fenced_writer, {0: "first"})
     writer = Volume(is_writer=True)
     write_pages(writer, {0: "old"})
-    writer_epoch = get_writer_epoch(cluster)
-    log_step("the second writer has opened the volume with writer epoch", writer_epoch)
     if not IS_CONTROL:
-        # The copy has no visible effect, unless it takes a writer epoch.
-        poll_until(lambda: get_writer_epoch(cluster) > writer_epoch, 2 * LINK_DELAY_S)
+        assert WRITER_OPEN_BYTES not in b"".join(sent_segments), "the delayed open arrived early"
+        assert poll_until(lambda: WRITER_OPEN_BYTES in b"".join(sent_segments),
+                          3 * LINK_DELAY_S), "the delayed open has not arrived"
+        time.sleep(1)  # The leader executes it.
+    log_step("the volume has writer epoch", get_writer_epoch(cluster))
     return fenced_writer, writer
 
 
@@ -52,7 +57,7 @@ def test_delayed_open_hides_current_writer(closes_fenced_writer):
     one of them is rolled back in place by that one write. The second writer keeps running and
     reaches the leader. The first runs too, or with `closes_fenced_writer` closes just before that
     write. Control: the link has no delay."""
-    cluster = start_cluster("--log-size", "8MiB")
+    cluster = start_cluster("--plaintext", "--log-size", "8MiB")
     cluster.create_volume()
     cluster.wait_until_healthy()
     fenced_writer, writer = open_two_writers(cluster)

@@ -114,6 +114,24 @@ TEST_F(WitnessUpgradeTest, CopyWaitsForTheThirdMemberAcrossRestarts) {
   EXPECT_TRUE(EachChunkContains("new"));
 }
 
+// A primary of release 0.3.0 waits for the third member only if a reply has this value.
+TEST_F(WitnessUpgradeTest, SealReplyOfACopyHasTrustValue2) {
+  WriteAndCrash();
+  std::set<int> trust_values;
+  simulation_.GetNetwork().SetFilter([&](const auto&, const auto&, const Message& message) {
+    if (const auto reply = MatchResponse(message, kSeal)) {
+      trust_values.insert(reply->payload.view().at(0));
+    }
+    return FilterAction::kDeliver;
+  });
+  for (TestNode* node : {backup_, lagging_}) {
+    node->machine->GetDrive().RestoreCopy(node->machine->GetDrive().TakeSnapshot());
+    StartNode(*node);
+  }
+  EXPECT_FALSE(IsReadable());
+  EXPECT_THAT(trust_values, testing::ElementsAre(2));
+}
+
 TEST_F(WitnessUpgradeTest, CopyVotesOnceItHasCaughtUp) {
   backup_->machine->LosePower();
   ASSERT_TRUE(WriteToEachChunk("new").ok());
