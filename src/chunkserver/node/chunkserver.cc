@@ -60,7 +60,7 @@ class RunningChunkserver final : public Chunkserver {
     while (context_.applied_version != 0 && !context_.is_stopping_shards &&
            clock.Now() < deadline) {
       Task<uint64_t> request = heartbeats_->CountDependentChunks();
-      if (!co_await WaitWithTimeout(clock, request, kHeartbeatTimeout)) break;
+      while (!co_await WaitWithTimeout(clock, request, kHeartbeatTimeout)) on_delay();
       const uint64_t chunk_count = request.TakeResult();
       if (chunk_count == 0) break;
       if (clock.Now() >= log_time) {

@@ -16,6 +16,10 @@ constexpr Duration kMaxHeartbeatTimeout = 2 * kHeartbeatTimeout;
 // A deposed leader answers for at most 2 s. The fence ends, so that a wrong term does no lasting
 // harm.
 constexpr Duration kLeaseFenceDuration = 3s;
+// A stopping node waits for a new leader until this long after the last answer.
+constexpr Duration kMaxElectionDuration = 10s;
+// A new leader has heard from the running nodes by then.
+constexpr Duration kNodeDiscoveryDuration = 3s;
 
 }  // namespace
 
@@ -113,8 +117,18 @@ void HeartbeatLoop::RequestHeartbeat() {
 
 Task<uint64_t> HeartbeatLoop::CountDependentChunks() {
   conditions_.set_is_stopping(true);
-  co_await ExchangeHeartbeat();
-  co_return IsControllerUnreachable() ? 0 : dependent_chunk_count_;
+  Clock& clock = context_.runtime.clock;
+  for (;; co_await Sleep(clock, kStoppingHeartbeatInterval)) {
+    const Task<> exchange = ExchangeHeartbeat();
+    while (!co_await WaitWithTimeout(clock, exchange, kMaxHeartbeatTimeout)) {
+      if (!IsLeaderExpected()) co_return 0;
+    }
+    if (IsControllerUnreachable()) co_return 0;
+    // A leader does not count the chunks whose members it has not heard from.
+    if (dependent_chunk_count_ > 0 || clock.Now() >= term_changed_at_ + kNodeDiscoveryDuration) {
+      co_return dependent_chunk_count_;
+    }
+  }
 }
 
 Task<> HeartbeatLoop::HandOverPrimaries() {
@@ -198,6 +212,7 @@ Task<Status> HeartbeatLoop::HandleFailure(Status status) {
   }
   if (status.code() == StatusCode::kFenced) co_return status;
   const size_t controller_count = context_.controllers.GetControllerCount();
+  if (status.code() == StatusCode::kNotLeader) standby_sequence_ = sequence_;
   if (++failure_count_ % kHeartbeatFailuresPerWarning == controller_count) {
     spdlog::warn("heartbeats are failing: {}", status);
   }
@@ -212,7 +227,10 @@ Task<Status> HeartbeatLoop::HandleResponse(proto::HeartbeatResponse response, In
   // The leader renews no lease until it learns that its responses arrive again.
   if (std::exchange(failure_count_, 0) > 0 && !response.is_lease_renewed()) RequestHeartbeat();
   UpdateTimeout(context_.Now() - sent_at);
+  if (answered_sequence_ != 0 && response.term() != context_.term)
+    term_changed_at_ = context_.Now();
   answered_sequence_ = sequence_;
+  answered_at_ = context_.Now();
   dependent_chunk_count_ = response.dependent_chunk_count();
   versions_.ApplyResponse(response);
   if (std::exchange(context_.term, response.term()) != response.term()) {
@@ -309,7 +327,15 @@ Task<> HeartbeatLoop::WaitForNextHeartbeat(Instant sent_at) {
 }
 
 bool HeartbeatLoop::IsControllerUnreachable() const {
-  return failure_count_ > 2 * context_.controllers.GetControllerCount();
+  return failure_count_ > 2 * context_.controllers.GetControllerCount() && !IsLeaderExpected();
+}
+
+bool HeartbeatLoop::IsLeaderExpected() const {
+  const bool reaches_standby =
+      standby_sequence_ > answered_sequence_ &&
+      sequence_ - standby_sequence_ <= 2 * context_.controllers.GetControllerCount();
+  return !conditions_.has_stopped_shards() && (reaches_standby || dependent_chunk_count_ > 0) &&
+         context_.Now() < answered_at_ + kMaxElectionDuration;
 }
 
 }  // namespace cleat

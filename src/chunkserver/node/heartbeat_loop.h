@@ -27,7 +27,8 @@ class HeartbeatLoop {
 
   // Completes once the controller has moved the primaries that it can, or is unreachable.
   Task<> HandOverPrimaries();
-  // Begins the handovers too. See HeartbeatResponse. Returns zero if no controller answers.
+  // Begins the handovers too. See HeartbeatResponse. Waits for an election in progress. Returns
+  // zero if no leader answers.
   Task<uint64_t> CountDependentChunks();
   // Tells the controller that the shard is destroyed, and so has released every grant.
   // Completes once it has answered, or is unreachable.
@@ -49,6 +50,8 @@ class HeartbeatLoop {
   Task<Status> UpdateShard(AssignmentUpdate update);
   Task<> WaitForNextHeartbeat(Instant sent_at);
   bool IsControllerUnreachable() const;
+  // Whether a stop should wait for an election.
+  bool IsLeaderExpected() const;
   // Rewrites those files of the control thread that a start could not read.
   Task<> RunFileScrubs();
   Task<> ScrubIdentityFile();
@@ -68,6 +71,9 @@ class HeartbeatLoop {
   proto::NodeStats conditions_;  // Only the flags that this class sets.
   uint64_t sequence_ = 0;
   uint64_t answered_sequence_ = 0;
+  uint64_t standby_sequence_ = 0;  // The last heartbeat that a standby refused.
+  Instant answered_at_ = Instant::min();
+  Instant term_changed_at_ = Instant::min();
   uint64_t timely_sequence_ = 0;  // See HeartbeatRequest.
   proto::HeartbeatRequest::ReportKind next_report_kind_ = proto::HeartbeatRequest::NONE;
   bool needs_whole_assignment_ = true;
