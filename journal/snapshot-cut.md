@@ -54,4 +54,4 @@ never changes, lists all its changes and stays until it is deleted. It catches t
 The outside check does not treat a snapshot as a read. Records commit out of order, so a reader may see a write from after the
 cut without an unacknowledged one from before it. A crash could leave either state, but no single order has both.
 
-A primary trusts a writer's ID. A client that invents IDs can make a chunk keep more than 256 layers of its own volume.
+A primary trusted a writer's ID, so a client that invented IDs could make a chunk keep more than 256 layers ([K500](bugs/k500-invented-snapshot-ids.md)).

@@ -111,7 +111,7 @@ void ChunkWriter::SendIfPossible(Entry& entry) {
   if (const std::optional<Instant> time = std::exchange(entry.write.issue_time, std::nullopt)) {
     router_.AddQueueTime(router_.GetClock().Now() - *time);
   }
-  entry.may_use_reserve = false;
+  entry.may_use_reserve = entry.omits_payload = false;
   router_.StartCall(entry, chunk_.index, entry.write.GetShape());
   candidates_.insert(entry.dependents.begin(), entry.dependents.end());
 }
@@ -126,7 +126,14 @@ void ChunkWriter::SendCandidates() {
 
 void ChunkWriter::HandleAnswer(Entry& entry, const Status& status) {
   if (!status.ok() && !router_.GetFailure().ok()) return;  // The owner fails every write.
+  const bool has_omitted_payload = std::exchange(entry.omits_payload, false);
   if (!status.ok() && router_.AdoptSnapshotId(status)) {
+    entry.omits_payload = entry.write.GetShape().IsBulk();
+    return router_.StartUnthrottledCall(
+        entry, chunk_.index, entry.omits_payload ? RequestShape() : entry.write.GetShape());
+  }
+  if (has_omitted_payload && !status.ok()) {
+    CLEAT_COVER("client_resent_omitted_payload");
     return router_.StartUnthrottledCall(entry, chunk_.index, entry.write.GetShape());
   }
   if (status.ok() && !entry.write.payload.empty() && !entry.may_use_reserve) {
@@ -219,7 +226,7 @@ Status ChunkWriter::Entry::SendAttempt(Rpc& rpc, const std::shared_ptr<Channel>&
                          .completed_below = owner.entries_.front()->wire_id,
                          .payload_crc = write.payload_crc,
                          .has_snapshot_id = snapshot_id != 0},
-                .payload = write.payload,
+                .payload = omits_payload ? Buffer() : write.payload,
                 .trailer = Buffer::CopyFrom(ViewArrayBytes<uint64_t>(trailer)),
                 .is_urgent = write.is_serial});
 }

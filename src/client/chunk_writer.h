@@ -97,6 +97,7 @@ class ChunkWriter {
     RequestId wire_id = 0;
     State state = State::kUnreleased;
     bool may_use_reserve = false;
+    bool omits_payload = false;          // See kWrite.
     std::optional<uint64_t> log_offset;  // See LogDetector.
     Status refusal;
     LastWriterMap::WriteList dependencies;  // Includes those that have completed since.

@@ -188,13 +188,19 @@ std::optional<PrimaryWait> Sequencer::FindBlocker(const Request& request) const 
       window_.Overlaps(GetConflictRange(header))) {
     return PrimaryWait::kOverlap;
   }
+  // X4. Each cut can take a layer, and only the controller limits their number.
+  if (const SnapshotId id = snapshots_.GetLatestId(); header.snapshot_id > id &&
+                                                      snapshots_.HasLiveSnapshot(id, id) &&
+                                                      !snapshots_.GetDescriptions().contains(id)) {
+    return PrimaryWait::kFailover;
+  }
   if (!commits_.HasRoomFor(request.record.payload.size())) return PrimaryWait::kReplication;
   return std::nullopt;
 }
 
 bool Sequencer::TryAdvance(Request& request) {
   std::optional<Result<Acknowledgment>> result = FindResult(request.record.header);
-  if (!result && request.record.header.snapshot_id < snapshots_.GetLatestId()) {
+  if (!result && HasStaleSnapshotId(request.record.header)) {
     CLEAT_COVER("stale_snapshot_id_refused");
     if (CLEAT_MUTATION("accept_stale_snapshot_id")) {
       request.record.header.snapshot_id = snapshots_.GetLatestId();

@@ -66,6 +66,10 @@ class Sequencer {
   bool HasUncommitted() const { return !uncommitted_.empty(); }
   size_t GetUncommittedCount() const { return uncommitted_.size(); }
   bool HasWaiting() const { return !waiting_.empty(); }
+  // X5. Such a request adds no record.
+  bool HasStaleSnapshotId(const RecordHeader& header) const {
+    return header.snapshot_id < snapshots_.GetLatestId();
+  }
   // Whether the request is committed, or never will be.
   bool IsRequestComplete(WriterEpoch writer_epoch, RequestId request_id) const {
     return writer_epoch != GetWriterEpoch() || requests_.Contains(request_id);

@@ -117,6 +117,8 @@ struct RouteAnnouncement {
   uint32_t reserved = 0;
 };
 
+// After MakeStaleSnapshotError, a bulk write may be repeated without its payload. That fails
+// definitively unless the primary has kept the payload, which release 0.3.0 never does.
 inline constexpr Method<WriteRequest, WriteResponse> kWrite{1, kWriters};
 // Has no payload. The range then reads as zeros.
 inline constexpr Method<WriteRequest, WriteResponse> kDiscard{2, kWriters};

@@ -14,8 +14,8 @@ Duration DivideByRate(uint64_t amount, uint64_t amount_per_second) {
   return amount_per_second == 0 ? 0ns : Duration(amount * std::nano::den / amount_per_second);
 }
 
-void ChargeBucket(Instant& full_time, Duration cost, Instant now) {
-  full_time = std::min(std::max(full_time, now) + std::clamp(cost, 0ns, kMaxDebt), now + kMaxDebt);
+void ChargeBucket(Instant& full_time, Duration cost, int64_t weight, Instant now) {
+  full_time = std::max(full_time, now) + weight * std::clamp(cost, 0ns, kMaxDebt);
 }
 
 }  // namespace
@@ -50,9 +50,20 @@ Status VolumeLimits::Validate() const {
   return {};
 }
 
-void LimitBuckets::Charge(const LimitCost& cost, Instant now) {
-  ChargeBucket(iops_full_time_, cost.iops_time, now);
-  ChargeBucket(bandwidth_full_time_, cost.bandwidth_time, now);
+void LimitBuckets::Charge(const LimitCost& cost, Instant now, int64_t weight) {
+  ChargeBucket(iops_full_time_, cost.iops_time, weight, now);
+  ChargeBucket(bandwidth_full_time_, cost.bandwidth_time, weight, now);
+  LimitDebt(kMaxDebt, now);
+}
+
+void LimitBuckets::LimitDebt(Duration max_debt, Instant now) {
+  iops_full_time_ = std::min(iops_full_time_, now + max_debt);
+  bandwidth_full_time_ = std::min(bandwidth_full_time_, now + max_debt);
+}
+
+void LimitBuckets::LimitDebt(const LimitBuckets& other) {
+  iops_full_time_ = std::min(iops_full_time_, other.iops_full_time_);
+  bandwidth_full_time_ = std::min(bandwidth_full_time_, other.bandwidth_full_time_);
 }
 
 Duration LimitBuckets::GetDelay(Instant now) const {

@@ -50,8 +50,12 @@ class LimitBuckets {
   // A full bucket holds the tokens of `burst_duration`.
   explicit LimitBuckets(Duration burst_duration) : burst_duration_(burst_duration) {}
 
-  // Accepts any value, such as one from a client.
-  void Charge(const LimitCost& cost, Instant now);
+  // Charges `weight` times `cost`. Accepts any cost, such as one from a client.
+  void Charge(const LimitCost& cost, Instant now, int64_t weight = 1);
+  // These two cancel the debt beyond `max_debt`, or beyond that of `other`.
+  void LimitDebt(Duration max_debt, Instant now);
+  void LimitDebt(const LimitBuckets& other);
+  bool IsFull(Instant now) const { return std::max(iops_full_time_, bandwidth_full_time_) <= now; }
   // Returns the time until neither bucket has a debt.
   Duration GetDelay(Instant now) const;
   void Refill() { iops_full_time_ = bandwidth_full_time_ = Instant::min(); }

@@ -38,7 +38,8 @@ ServingPrimary::ServingPrimary(Replica& replica, Epoch epoch, const ReplicaGroup
 
 void ServingPrimary::Submit(Submission&& submission, ClientReply reply) {
   Record& record = submission.record;
-  if (record.header.type != RecordType::kFence) {
+  // Only the repetition of a request with a stale snapshot ID counts towards the limits.
+  if (record.header.type != RecordType::kFence && !HasStaleSnapshotId(record.header)) {
     if (!CheckVolumeLimits(record.payload.size(), reply)) return;
     if (!reply.AcquirePriority(replica_.GetVolume().priority, {record.payload.size()})) {
       CLEAT_COVER("write_exceeded_priority_budget");
@@ -101,7 +102,8 @@ bool ServingPrimary::CheckVolumeLimits(uint64_t payload_bytes, ClientReply& repl
   waits_.Add(PrimaryWait::kFailover, start_time_ - reply.GetReceiveTime());
   VolumeLimiter& limiter = replica_.GetVolume().limiter;
   if (!limiter.HasLimits()) return true;
-  const Status status = limiter.AdmitRequest(payload_bytes, context_.Now());
+  const Status status = limiter.AdmitRequest(reply.GetChannel().GetPeer().credential_id,
+                                             payload_bytes, context_.Now());
   if (!status.ok()) reply.SendStatus(status);
   return status.ok();
 }
@@ -144,8 +146,8 @@ void ServingPrimary::Charge(uint64_t chunk_index, const Packet<ChargeRequest>& r
   std::string_view trailer = request.trailer.view();
   if (const auto waits = ConsumeStruct<WaitTimes<ClientWait>>(trailer))
     volume.waits.client += *waits;
-  reply.SendResponse(Packet<ChargeResponse>{
-      volume.limiter.ChargeSharedBuckets(chunk_index, request.body, context_.Now())});
+  reply.SendResponse(Packet<ChargeResponse>{volume.limiter.ChargeSharedBuckets(
+      reply.GetChannel().GetPeer().credential_id, chunk_index, request.body, context_.Now())});
 }
 
 void ServingPrimary::HandleLocalWrite(Seq seq) {

@@ -27,6 +27,9 @@ class ServingPrimary final : private Sequencer::Host {
 
   // Replaces `submission.on_done`.
   void Submit(Submission&& submission, ClientReply reply);
+  bool HasStaleSnapshotId(const RecordHeader& header) const {
+    return sequencer_.HasStaleSnapshotId(header);
+  }
   void Read(ByteRange range, ClientReply reply);
   void FindLeadingRun(ByteRange range, ClientReply reply);
   void ReadSnapshot(const ReadRequest& request, ClientReply reply);

@@ -5,10 +5,14 @@
 #include "chunkserver/shard/chunk_table.h"
 #include "chunkserver/shard/latency_sampler.h"
 #include "chunkserver/shard/payload_verifier.h"
+#include "chunkserver/shard/refused_payloads.h"
 #include "chunkserver/shard/request_relay.h"
 
 namespace cleat {
 namespace {
+
+// A request that is held or relayed keeps its trailer, but is charged only for its payload.
+constexpr size_t kMaxTrailerBytes = kQueueEntryBytes;
 
 const ReplicaAddress& GetAddress(const ReplicaAddress& address) { return address; }
 template <typename Body>
@@ -126,6 +130,13 @@ class Shard final : public ShardControl {
       const bool may_use_reserve = method.id == kWriteFromReserve.id;
       ServeOrRelay(method, [this, type, may_use_reserve](Packet<WriteRequest> request,
                                                          Responder responder) {
+        if (const WriteRequest& body = request.body;
+            type == RecordType::kWrite && request.payload.empty() &&
+            CheckVolumeAccess(responder.GetPeer(), body.chunk.volume).ok()) {
+          request.payload =
+              refused_payloads_.FindPayload(body.chunk, body.writer_epoch, body.request_id);
+          request.checksums = {};
+        }
         const Buffer payload = request.payload;
         const uint32_t crc = request.body.payload_crc;
         PayloadChecksums checksums = std::move(request.checksums);
@@ -190,7 +201,8 @@ class Shard final : public ShardControl {
                    });
     });
     ServeOrRelay(kCharge, [this](const Packet<ChargeRequest>& request, Responder responder) {
-      ChargeLimits(GetRequestChunk(request.body), request, std::move(responder));
+      ChargeLimits(GetRequestChunk(request.body),
+                   {.body = request.body, .trailer = request.trailer}, std::move(responder));
     });
     ServeOrRelay(kChargeFallback, [this](const Packet<FallbackChargeRequest>& request,
                                          Responder responder) {
@@ -232,6 +244,11 @@ class Shard final : public ShardControl {
     context_.rpc.Serve(GetRelayedMethod(method), handler);
     context_.rpc.Serve(method, [this, method, handler](Packet<Request> request,
                                                        Responder responder) {
+      if (request.trailer.size() > kMaxTrailerBytes) {
+        return responder.SendStatus({StatusCode::kInvalidArgument,
+                                     "the request has a trailer of {} bytes",
+                                     request.trailer.size()});
+      }
       const ChunkId id = GetRequestChunk(request.body);
       const Endpoint* primary = responder.AllowsRelay() ? chunks_.FindPrimaryEndpoint(id) : nullptr;
       if (primary != nullptr && CheckVolumeAccess(responder.GetPeer(), id.volume).ok()) {
@@ -251,11 +268,17 @@ class Shard final : public ShardControl {
     BucketCounts& latency = header.GetPayloadBytes() > kMaxSmallPayloadBytes
                                 ? context_.metrics.bulk_write_latency
                                 : context_.metrics.small_write_latency;
-    RunOnPrimary(
-        header.chunk, {}, header.GetPayloadBytes(), {std::move(responder), context_, &latency},
-        [submission = *std::move(decoded)](ServingPrimary& primary, ClientReply reply) mutable {
-          primary.Submit(std::move(submission), std::move(reply));
-        });
+    RunOnPrimary(header.chunk, {}, header.GetPayloadBytes(),
+                 {std::move(responder), context_, &latency},
+                 [this, submission = *std::move(decoded)](ServingPrimary& primary,
+                                                          ClientReply reply) mutable {
+                   if (submission.record.payload.size() > kMaxSmallPayloadBytes &&
+                       primary.HasStaleSnapshotId(submission.record.header)) {
+                     CLEAT_COVER("refused_payload_kept");
+                     refused_payloads_.AddPayload(submission.record);
+                   }
+                   primary.Submit(std::move(submission), std::move(reply));
+                 });
   }
 
   // Calls `handler(ServingPrimary&, ClientReply)`, now or when recovery has finished.
@@ -372,6 +395,7 @@ class Shard final : public ShardControl {
 
   ShardContext context_;
   ChunkTable chunks_;
+  RefusedPayloads refused_payloads_{context_.runtime.clock};
   RequestRelay relay_{context_};
   LatencySampler latencies_{context_};
   PayloadVerifier payloads_{context_.runtime.executor};

@@ -110,7 +110,7 @@ TEST_F(SnapshotRepairTest, SnapshotWithAnUnreadableSectorIsFreed) {
   EXPECT_EQ(ListImageNames(backup).size(), 1) << "the deleted layers were not freed";
 }
 
-TEST_F(SnapshotRepairTest, DISABLED_WriterCannotInventSnapshots) {
+TEST_F(SnapshotRepairTest, WriterCannotInventSnapshots) {
   StartWithSnapshots(/*scrub_interval=*/1000h);
   const ChunkId chunk{volume->id, 0};
   const Buffer payload = Buffer::CopyFrom("x");

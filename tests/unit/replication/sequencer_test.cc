@@ -74,6 +74,24 @@ class SequencerTest : public ::testing::Test, public Sequencer::Host {
   Sequencer sequencer{*this, budget, 1, 0, RequestTable(1)};
 };
 
+// K500.
+TEST_F(SequencerTest, WriterMakesOneCutAheadOfTheController) {
+  for (const SnapshotId id : {SnapshotId{100}, SnapshotId{200}}) {
+    Submit({.range = {id, 1},
+            .writer_epoch = 1,
+            .request_id = id,
+            .completed_below = 1,
+            .type = RecordType::kDiscard,
+            .snapshot_id = id});
+  }
+  EXPECT_THAT(replicated, ElementsAre(100));
+  SnapshotTable target;
+  target.Apply(MakeSnapshotMarker({}, 100, {1, 100}));
+  sequencer.MarkSnapshots({}, target);
+  sequencer.RetryWaiting();
+  EXPECT_EQ(replicated.back(), 200);
+}
+
 TEST_F(SequencerTest, DisjointWriteCommitsBeforeEarlierOne) {
   SubmitWrite(1, {0, 100});
   SubmitWrite(2, {100, 100});
