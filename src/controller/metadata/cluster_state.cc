@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "replication/log_runs.h"
 #include "rpc/volume_limits.h"
 
 namespace cleat {
@@ -211,12 +210,6 @@ VolumeState& ClusterState::ApplyVolume(proto::VolumeRecord record, Revision revi
   if (record.needs_snapshot_markers()) snapshot_changes.insert(VolumeId{record.volume_id()});
   if (record.has_clone_source() && volume.revision == 0) {
     unfinished_clones.insert(VolumeId{record.volume_id()});
-  }
-  // The reconciler ends the epoch of a marker without a seq.
-  if (std::ranges::count(record.marker_seqs(), kMaxSeq) > 0) {
-    for (ChunkState& chunk : volume.chunks) {
-      if (chunk.marker_position.seq == kMaxSeq) QueueForReview(chunk);
-    }
   }
   volume.record = std::move(record);
   volume.revision = revision;

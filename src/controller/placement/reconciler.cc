@@ -257,6 +257,8 @@ void Reconciler::AdvanceGrant(ChunkState& chunk) {
     return;
   }
   if (record.successor_index != kNoIndex || !IsServing(chunk)) return;
+  const bool needs_next_epoch = HasMarkerWithoutSeq(chunk);
+  if (needs_next_epoch) Defer(chunk);
   if (record.required_member_mask != 0) {
     if (!SupersedeExplainedReplicas(state_, chunk)) return Defer(chunk);
     ClearRequiredMembers(context_, chunk);
@@ -264,7 +266,7 @@ void Reconciler::AdvanceGrant(ChunkState& chunk) {
     EvacuatePrimary(chunk, *successor);
   } else if (const std::optional<uint8_t> member = FindBetterConnectedMember(chunk)) {
     EvacuatePrimary(chunk, *member);
-  } else if (HasMarkerWithoutSeq(chunk) && !IsMarkingAfterForcedRecovery(state_, chunk)) {
+  } else if (needs_next_epoch && !IsMarkingAfterForcedRecovery(state_, chunk)) {
     EvacuatePrimary(chunk, record.primary_index);
   } else if (record.HasLearner()) {
     AdvanceLearner(chunk);

@@ -133,6 +133,8 @@ Task<> SnapshotMarker::CallNode(std::shared_ptr<Channel> channel,
     chunk->marker_position = {chunk->record.epoch, position < marks.stable_seqs_size()
                                                        ? marks.stable_seqs(position)
                                                        : kMaxSeq};
+    // The reconciler then requests that epoch.
+    if (chunk->marker_position.seq == kMaxSeq) context_.state.QueueForReview(*chunk);
   }
 }
 
