@@ -249,6 +249,11 @@ Task<> AbandonLostWitnesses(FaultContext& context) {
     const auto status = co_await context.cluster.GetAdministrator().Call(kGetClusterStatus, {});
     const std::string text = status.ok() ? status->DebugString() : "";
     if (std::smatch match; std::regex_search(text, match, advice)) {
+      // A running writer is a witness, so the chunk must serve without a command.
+      const bool has_witness = match[1] == context.volume.name &&
+                               context.workload.FindWriter() != nullptr &&
+                               !context.workload.HasLostLastWriter();
+      if (has_witness) continue;
       CLEAT_COVER("operator_abandoned_witness");
       std::ignore = co_await AbandonLostMembers(context, match[1]);
     }

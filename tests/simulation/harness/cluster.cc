@@ -225,6 +225,8 @@ void Cluster::RestartOnEmptyDirectory(Node& node) {
 
 void Cluster::ObserveReadiness(Node& node) {
   node.is_ready = node.has_registered = true;
+  // The node has written its identity file and opened its log.
+  node.has_damaged_identity = node.has_damaged_log = false;
   node.replace_disk_call = {};
   administrator_->AddJoinedNode(node.GetName());
   if (std::exchange(node.disk_change, DiskChange::kNone) == DiskChange::kUnmounted) {

@@ -76,7 +76,14 @@ class SeedRun {
         CLEAT_RETURN_IF_ERROR(CheckProgressOf(nullptr).WithContext("no progress of a new writer"));
       }
       ImpairNode(*faults_, faults_->DrawChunkserver());
-      CLEAT_RETURN_IF_ERROR(CheckProgress().WithContext("no progress with one node impaired"));
+      if (const Status status = CheckProgress(); !status.ok()) {
+        // K875. An incomplete open has fenced the last writer, which has abandoned a write.
+        if (volume_->abandoning_epoch == 0 ||
+            volume_->abandoning_epoch != volume_->last_opened_epoch) {
+          return status.WithContext("no progress with one node impaired");
+        }
+        final_writer_ = nullptr;
+      }
       faults_->RepairAll();
     }
     RestartServers();
