@@ -47,7 +47,10 @@ Task<> ChangeLedger::ServeAttempt(proto::ChangeTicket ticket, std::string subjec
   }
   const Duration issue_time(ticket.issue_time_ns());
   account.latest_issue_times[subject] = issue_time;
-  account.latest_issue_time = std::max(account.latest_issue_time, issue_time);
+  // The attempts that a frozen leader refuses must not overtake the restore that they wait for.
+  if (!context_.is_frozen || subject.empty()) {
+    account.latest_issue_time = std::max(account.latest_issue_time, issue_time);
+  }
   Command& command = account.commands[token];
   command.waiters.push_back(std::move(responder));
 

@@ -106,8 +106,9 @@ Result<bool> Importer::TakeOverImport(const proto::SnapshotList& list) {
   // An import that is refused must not end the running one.
   const proto::Snapshot* imported = FindImportedSnapshot(list, guard_);
   if (!IsStreamSnapshot(imported)) {
-    CLEAT_RETURN_IF_ERROR(CheckTarget(list));
-    CLEAT_RETURN_IF_ERROR(CheckUnchangedSinceBase(list, imported != nullptr ? *imported : guard_));
+    Status check = CheckTarget(list);
+    if (check.ok()) check = CheckUnchangedSinceBase(list, imported != nullptr ? *imported : guard_);
+    if (!check.ok()) return RefuseTakeover(check);
   }
   const Status status = ReopenVolume();
   if (status.code() == StatusCode::kFenced) return false;
@@ -122,6 +123,32 @@ Result<bool> Importer::TakeOverImport(const proto::SnapshotList& list) {
   CLEAT_RETURN_IF_ERROR(ReopenVolume());  // The stream must not use the disks' reserve.
   CLEAT_RETURN_IF_ERROR(FinishImport(ApplyStream()));
   return true;
+}
+
+Status Importer::RefuseTakeover(const Status& refusal) {
+  if (refusal.code() != StatusCode::kConflict && refusal.code() != StatusCode::kAlreadyExists &&
+      refusal.code() != StatusCode::kTooLarge) {
+    return refusal;
+  }
+  if (keeps_guard_) {
+    CLEAT_ASSIGN_OR_RETURN(const auto guard, session_.OpenListedSnapshot(guard_));
+    CLEAT_ASSIGN_OR_RETURN(keeps_guard_,
+                           session_.Run([&] { return HaveEqualContents({nullptr, *guard}); }));
+    if (keeps_guard_) return refusal;  // A full stream can finish the import.
+  }
+  session_.WaitForCloseReports();
+  proto::GetVolumeRequest request;
+  request.set_name(session_.GetVolumeName());
+  CLEAT_ASSIGN_OR_RETURN(const proto::VolumeInfo info, session_.Call(kGetVolume, request));
+  if (!info.users().empty()) {
+    return {refusal.code(),
+            "{}. An earlier import may still run, because the volume is open in {}. To cancel it, "
+            "repeat this command 30 s after every such process has ended",
+            refusal, info.users(0)};
+  }
+  has_opened_ = true;
+  const Status status = FinishImport(refusal);
+  return status.ok() ? refusal : status;
 }
 
 Result<proto::SnapshotList> Importer::FetchSnapshots() {

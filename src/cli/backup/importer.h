@@ -26,6 +26,8 @@ class Importer {
   Result<bool> CreateVolume();
   Result<bool> ImportUnderNewGuard(const proto::SnapshotList& list);
   Result<bool> TakeOverImport(const proto::SnapshotList& list);
+  // Returns `refusal`, and first cancels a dead import, since no stream may be able to finish it.
+  Status RefuseTakeover(const Status& refusal);
 
   Result<proto::SnapshotList> FetchSnapshots();
   Status CheckTarget(const proto::SnapshotList& list);

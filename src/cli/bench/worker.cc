@@ -69,10 +69,10 @@ Status Worker::TransferMarker(Backend::Handle handle, Operation operation, std::
   return completions.front().status;
 }
 
-Status Worker::CheckVolumeIsDisposable(TestedVolume& volume, Backend::Handle handle) {
+Result<bool> Worker::CheckVolumeIsDisposable(TestedVolume& volume, Backend::Handle handle) {
   std::string header(kMarkerRange.length, '\0');
   CLEAT_RETURN_IF_ERROR(TransferMarker(handle, Operation::kRead, header));
-  if (header == MakeMarker()) return {};
+  if (header == MakeMarker()) return true;
   if (FindPatternMismatch(kZeroKey, 0, header) == header.size()) {
     // The model still describes an all-zero volume, so any other byte is a mismatch.
     Measurement scan;
@@ -82,16 +82,22 @@ Status Worker::CheckVolumeIsDisposable(TestedVolume& volume, Backend::Handle han
     queue.Drain();
     if (scan.mismatch_count == 0) {
       CLEAT_RETURN_IF_ERROR(GetRequestError(scan));
-      CLEAT_ASSIGN_OR_RETURN(const bool has_had_writer, options_->has_had_writer(volume.name));
-      if (!has_had_writer) return {};
-      return Status(StatusCode::kConflict,
-                    "another program has opened it for writing; use a new volume, or pass "
-                    "--overwrite to destroy the data and fence the volume's writer");
+      return false;
     }
   }
   return Status(StatusCode::kConflict,
                 "it holds data that `cleat bench` did not write; use a new volume, or pass "
                 "--overwrite to destroy the data and fence the volume's writer");
+}
+
+Status Worker::CheckVolumeIsUnused(TestedVolume& volume, Backend::Handle handle) {
+  CLEAT_ASSIGN_OR_RETURN(const bool has_marker, CheckVolumeIsDisposable(volume, handle));
+  if (has_marker) return {};
+  CLEAT_ASSIGN_OR_RETURN(const bool has_had_writer, options_->has_had_writer(volume.name));
+  if (!has_had_writer) return {};
+  return {StatusCode::kConflict,
+          "another program has opened it for writing; use a new volume, or pass --overwrite to "
+          "destroy the data and fence the volume's writer"};
 }
 
 Status Worker::InspectVolume(TestedVolume& volume) {
@@ -100,7 +106,7 @@ Status Worker::InspectVolume(TestedVolume& volume) {
   CLEAT_ASSIGN_OR_RETURN(
       volume.layout,
       PlanLayout(options_->workload, options_->volume_names.size(), opened.size_bytes));
-  if (!options_->overwrite) CLEAT_RETURN_IF_ERROR(CheckVolumeIsDisposable(volume, opened.handle));
+  if (!options_->overwrite) CLEAT_RETURN_IF_ERROR(CheckVolumeIsUnused(volume, opened.handle));
   backend_->Close(opened.handle);
   return {};
 }
@@ -117,6 +123,8 @@ Status Worker::OpenVolume(TestedVolume& volume) {
   CLEAT_ASSIGN_OR_RETURN(Backend::OpenedVolume opened,
                          backend_->Open(volume.name, 0, /*is_writer=*/true));
   volume.writer = opened.handle;
+  // Another writer may have preceded this open.
+  if (!options_->overwrite) CLEAT_RETURN_IF_ERROR(CheckVolumeIsDisposable(volume, volume.writer));
   // Each reader has its own client, as a read-only database node has.
   for (size_t index = 1; index <= options_->workload.reader_count; ++index) {
     CLEAT_ASSIGN_OR_RETURN(opened, backend_->Open(volume.name, index, /*is_writer=*/false));

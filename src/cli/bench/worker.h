@@ -30,7 +30,9 @@ class Worker {
 
  private:
   Status InspectVolume(TestedVolume& volume);
-  Status CheckVolumeIsDisposable(TestedVolume& volume, Backend::Handle handle);
+  // Returns whether the volume has the marker. If not, the ranges to be overwritten are zero.
+  Result<bool> CheckVolumeIsDisposable(TestedVolume& volume, Backend::Handle handle);
+  Status CheckVolumeIsUnused(TestedVolume& volume, Backend::Handle handle);
   Status OpenVolume(TestedVolume& volume);
   // Reads or writes kMarkerRange. No other request may be outstanding.
   Status TransferMarker(Backend::Handle handle, Operation operation, std::string& data);

@@ -36,7 +36,8 @@ Status CheckCanCreateGuard(const proto::VolumeRecord& volume,
 }  // namespace
 
 bool IsAwaitingImport(const proto::VolumeRecord& volume) {
-  return volume.is_import_target() && volume.writer_epoch() == 0;
+  // A restore and a forced recovery raise the writer epoch, and a guard that times out takes an ID.
+  return volume.is_import_target() && (volume.writer_epoch() == 0 || volume.snapshot_id() == 0);
 }
 
 Status CheckImportClaim(const proto::VolumeRecord& volume, const proto::ImportClaim& claim) {

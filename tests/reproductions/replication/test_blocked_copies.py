@@ -38,7 +38,7 @@ def create_blocked_replica():
     cluster.start_child_node(primary)
     cluster.start_child_node(partial)
     write_past_log(volume, 2 * GIB)
-    assert IS_CONTROL or poll_until(lambda: cluster.get_status_field("damaged_chunk_count") == 1), (
+    assert IS_CONTROL or poll_until(lambda: "stays damaged" in cluster.read_log(primary)), (
         "the copy has not reached the damage")
     return cluster, volume, expected, partial, outdated
 

@@ -1,0 +1,69 @@
+"""The check of `bench` before it overwrites a volume."""
+
+import contextlib
+
+from harness.command import CLEAT
+from testbed.client import Volume, describe_page, make_page, write_and_close
+from testbed.cluster import start_cluster
+from testbed.outcome import IS_CONTROL, check_outcome
+from testbed.proxy import TcpProxy
+from testbed.timing import poll_until
+from testbed.units import GIB, MIB, PAGE_SIZE
+
+
+class FailingProxy(TcpProxy):
+    """Closes all connections at the first open of a writer, which it does not forward."""
+
+    has_failed = False
+
+    def fail_link(self):
+        self.has_failed = True
+        self.close_connections()
+
+    def receive_segments(self, source, segments):
+        with contextlib.suppress(OSError):
+            while data := source.recv(MIB):
+                if b"a writer in" in data and not self.has_failed:
+                    return self.fail_link()
+                segments.put((0, data))
+        segments.put((0, b""))
+
+
+def test_delayed_bench_overwrites_later_data():
+    """K891: the link between `bench` and the controller fails just before its open. Meanwhile, a
+    first writer opens the volume and writes. The link then returns. Control: the link fails before
+    `bench` starts."""
+    cluster = start_cluster("--plaintext", "--controllers", "1")
+    cluster.create_volume()
+    proxy = FailingProxy(cluster.get_port("controller-1"))
+    config = cluster.directory / "proxied.toml"
+    config.write_text(cluster.config.read_text().replace(
+        cluster.get_node("controller-1").address, proxy.address))
+    if IS_CONTROL:
+        proxy.fail_link()
+    bench = cluster.spawn_process(CLEAT, "--config", config, "bench", "db", "--duration", "1s",
+                                  "--warmup", "0s", "--rate", "100", "--working-set", "16MiB")
+    assert poll_until(lambda: proxy.has_failed)
+    writer = Volume(is_writer=True)
+    writer.write_checked(0, make_page("ledger"))
+    proxy.is_forwarding = True
+    exit_status = bench.wait(60)
+    label = describe_page(Volume().read_range(0, PAGE_SIZE)[1])
+    check_outcome(label == "'ledger'",
+                  f"expected `bench` without --overwrite to keep 'ledger'; it exited with "
+                  f"{exit_status}, and the volume has {label}")
+
+
+def test_bench_overwrites_clone():
+    """K892: `bench` runs on a clone that has data at 5 GiB only, and has had no writer.
+    Control: it runs on the clone's source, which has the same contents."""
+    cluster = start_cluster("--controllers", "1")
+    write_and_close({5 * GIB: "ledger"}, cluster.create_volume())
+    cluster.run("snapshot", "create", "db", "monday")
+    cluster.run("volume", "clone", "db@monday", "copy")
+    name = "db" if IS_CONTROL else "copy"
+    result = cluster.run("bench", name, "--duration", "1s", "--warmup", "0s", "--rate", "100",
+                         "--working-set", "16MiB", check=False)
+    label = describe_page(Volume(name).read_range(0, PAGE_SIZE)[1])
+    check_outcome((result.returncode, label) == (1, "zeros"),
+                  f"expected a refusal; got exit status {result.returncode}, and {label} at 0")
