@@ -15,6 +15,7 @@ Status RequestRelay::TranslateError(const Status& status) {
     case StatusCode::kTooLarge:
     case StatusCode::kCorruptData:
     case StatusCode::kOverloaded:
+    case StatusCode::kInvalidArgument:  // As for a repetition whose payload the primary lacks.
       return status;
     default:
       return {StatusCode::kUnavailable, "the relay to the primary failed: {}", status};
