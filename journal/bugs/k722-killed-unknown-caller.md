@@ -7,7 +7,7 @@
 **Cause.** `fuse_direct_io` sends whatever part it could pin. That request equals a whole, shorter write, and `/proc` shows neither such a caller nor the buffers of an asynchronous call.
 
 **Fix.** The guard records each call that must be atomic while it is in `fuse_file_write_iter` or `fuse_file_read_iter`. If `/proc` does not explain a request that may end within a page, the mount asks the guard.
-It refuses the request if a longer recorded call has that offset, and its thread is killed or has over 64 buffers.
+It refuses the request if a longer recorded call has that offset, and its thread is killed or has more buffers than a request holds ([K905](k905-whole-read-taken-for-split.md)).
 
 | Rejected, not built | Why |
 | --- | --- |

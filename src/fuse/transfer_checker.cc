@@ -59,7 +59,9 @@ bool IsPartOfCall(const Transfer& transfer, const SystemCall& call) {
   }
   // Zero if another thread has closed the descriptor.
   const uint64_t number = ReadInodeNumber(transfer.thread_id, static_cast<int>(call.arguments[0]));
-  return number == 0 || number == transfer.number;
+  // An overlay with xino=on has the layer's index in the highest bits.
+  constexpr uint64_t kLayerInodeNumberMask = UINT64_MAX >> 16;
+  return number == 0 || ((number ^ transfer.number) & kLayerInodeNumberMask) == 0;
 }
 
 }  // namespace

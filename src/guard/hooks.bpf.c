@@ -36,7 +36,14 @@ struct file {
   unsigned f_flags;
   void* private_data;
 };
+struct fuse_conn {
+  unsigned max_pages;
+};
+struct fuse_mount {
+  struct fuse_conn* fc;
+};
 struct fuse_file {
+  struct fuse_mount* fm;
   __u32 open_flags;
 };
 struct kiocb {
@@ -44,9 +51,19 @@ struct kiocb {
   long long ki_pos;
   int ki_flags;
 };
+struct iovec {
+  void* iov_base;
+  unsigned long iov_len;
+};
+struct bio_vec {
+  unsigned bv_len;
+  unsigned bv_offset;
+};
 struct iov_iter {
   __u8 iter_type;
+  unsigned long iov_offset;
   unsigned long count;
+  const struct bio_vec* bvec;  // In a union with the iovec pointer, whose name varies.
   unsigned long nr_segs;
 };
 struct sigpending {
@@ -199,10 +216,10 @@ struct AtomicCall {
   __u64 inode_number;
   __u64 offset;
   __u64 length;
+  __u64 first_request_length;  // Less than `length` if the buffers do not fit in one request.
   __u32 device;
   bool is_write;
   bool appends;
-  bool has_many_buffers;
 };
 
 // By thread.
@@ -213,18 +230,71 @@ struct {
   __type(value, struct AtomicCall);
 } atomic_calls SEC(".maps");
 
+struct BufferScan {
+  const void* buffers;
+  __u64 first_buffer_offset;
+  __u64 free_page_count;
+  __u64 length;
+  bool is_bio_vector;
+};
+
+// As in fuse_get_user_pages, a buffer takes one of the request's pages for each that it overlaps.
+static long AddBufferToRequest(__u32 index, struct BufferScan* scan) {
+  enum { kPageBytes = 4096 };
+  __u64 address, length;
+  if (scan->is_bio_vector) {
+    const struct bio_vec* buffer = scan->buffers + index * bpf_core_type_size(struct bio_vec);
+    address = BPF_CORE_READ(buffer, bv_offset);
+    length = BPF_CORE_READ(buffer, bv_len);
+  } else {
+    const struct iovec* buffer = scan->buffers + index * bpf_core_type_size(struct iovec);
+    address = (__u64)BPF_CORE_READ(buffer, iov_base);
+    length = BPF_CORE_READ(buffer, iov_len);
+  }
+  const __u64 skipped_bytes = index == 0 ? scan->first_buffer_offset : 0;
+  if (length <= skipped_bytes) return 0;
+  length -= skipped_bytes;
+  const __u64 page_offset = (address + skipped_bytes) % kPageBytes;
+  const __u64 page_count = (page_offset + length + kPageBytes - 1) / kPageBytes;
+  if (page_count > scan->free_page_count) {
+    scan->length += scan->free_page_count * kPageBytes - page_offset;
+    return 1;
+  }
+  scan->length += length;
+  scan->free_page_count -= page_count;
+  return scan->free_page_count == 0;
+}
+
+// The bytes of `buffers` that one request to `file` holds, which may exceed the call's length.
+static __always_inline __u64 GetFirstRequestLength(const struct file* file,
+                                                   const struct iov_iter* buffers) {
+  const __u8 type = BPF_CORE_READ(buffers, iter_type);
+  const __u64 buffer_count = BPF_CORE_READ(buffers, nr_segs);
+  struct BufferScan scan;
+  __builtin_memset(&scan, 0, sizeof(scan));
+  scan.is_bio_vector = type == bpf_core_enum_value(enum iter_type, ITER_BVEC);
+  if ((!scan.is_bio_vector && type != bpf_core_enum_value(enum iter_type, ITER_IOVEC)) ||
+      buffer_count <= kMaxUnsplitBufferCount) {
+    return BPF_CORE_READ(buffers, count);
+  }
+  const struct fuse_file* fuse_file = file->private_data;
+  scan.buffers = BPF_CORE_READ(buffers, bvec);
+  scan.first_buffer_offset = BPF_CORE_READ(buffers, iov_offset);
+  scan.free_page_count = BPF_CORE_READ(fuse_file, fm, fc, max_pages);
+  bpf_loop(buffer_count, AddBufferToRequest, &scan, 0);
+  return scan.length;
+}
+
 static __always_inline int RecordCall(struct kiocb* request, struct iov_iter* buffers,
                                       bool is_write) {
   if (!IsCleatFile(request->ki_filp, S_IFREG)) return 0;
   const __u64 length = BPF_CORE_READ(buffers, count);
-  const __u8 type = BPF_CORE_READ(buffers, iter_type);
-  const bool has_many_buffers = (type == bpf_core_enum_value(enum iter_type, ITER_IOVEC) ||
-                                 type == bpf_core_enum_value(enum iter_type, ITER_BVEC)) &&
-                                BPF_CORE_READ(buffers, nr_segs) > kMaxUnsplitBufferCount;
   if (is_write ? length > kMaxAtomicPageBytes || (length & (length - 1)) != 0
-               : length > kMaxAtomicReadBytes || !has_many_buffers) {
+               : length > kMaxAtomicReadBytes) {
     return 0;
   }
+  const __u64 first_request_length = GetFirstRequestLength(request->ki_filp, buffers);
+  if (!is_write && first_request_length >= length) return 0;
   const struct inode* inode = request->ki_filp->f_inode;
   struct AtomicCall call;
   __builtin_memset(&call, 0, sizeof(call));  // The verifier also checks the padding.
@@ -235,7 +305,7 @@ static __always_inline int RecordCall(struct kiocb* request, struct iov_iter* bu
   call.device = inode->i_sb->s_dev;
   call.is_write = is_write;
   call.appends = is_write && (request->ki_flags & kAppendRequestFlag);
-  call.has_many_buffers = has_many_buffers;
+  call.first_request_length = first_request_length;
   const __u64 thread_id = bpf_get_current_pid_tgid();
   bpf_map_update_elem(&atomic_calls, &thread_id, &call, BPF_ANY);
   return 0;
@@ -280,7 +350,7 @@ static long MatchSplitCall(void* map, __u64* key, struct AtomicCall* call,
     return 0;
   }
   const struct task_struct* task = call->task;
-  search->is_split = call->has_many_buffers || query->uses_page_cache ||
+  search->is_split = query->length >= call->first_request_length || query->uses_page_cache ||
                      (BPF_CORE_READ(task, pending.signal.sig[0]) & kKillSignalMask);
   return search->is_split;
 }

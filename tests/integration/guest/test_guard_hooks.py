@@ -169,6 +169,9 @@ def test_call_with_many_buffers_splits_no_page(writer, file_name):
         with run_guard():
             for opcode in (IOCB_CMD_PWRITEV, IOCB_CMD_PREADV):
                 assert transfer_with_aio(descriptor, opcode, 512) == -errno.EINVAL
+                assert transfer_with_aio(descriptor, opcode, 256, spans_pages=True) == -errno.EINVAL
+            assert transfer_with_aio(descriptor, IOCB_CMD_PREADV, 257) == -errno.EINVAL
+            assert transfer_with_aio(descriptor, IOCB_CMD_PREADV, 128, spans_pages=True) == 32 * 128
             assert path.read_bytes() == PAGE * 4
             for buffer_count, offset in ((256, 0), (500, 0), (512, 32)):  # No page is split.
                 assert transfer_with_aio(descriptor, IOCB_CMD_PWRITEV, buffer_count,

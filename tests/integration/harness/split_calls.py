@@ -17,9 +17,13 @@ UFFD_API, UFFDIO_API, UFFDIO_REGISTER, UFFDIO_REGISTER_MODE_MISSING = (
     0xAA, 0xC018AA3F, 0xC020AA00, 1)
 
 
-def transfer_with_aio(descriptor: int, opcode: int, buffer_count: int, offset: int = 0) -> int:
-    """Transfer `buffer_count` buffers of 32 bytes. Return the byte count or a negated errno."""
-    record = ctypes.create_string_buffer(b"n" * 32, 32)
+def transfer_with_aio(descriptor: int, opcode: int, buffer_count: int, offset: int = 0,
+                      spans_pages: bool = False) -> int:
+    """Transfer `buffer_count` buffers of 32 bytes, each in two memory pages if `spans_pages`.
+    Return the byte count or a negated errno."""
+    memory = mmap.mmap(-1, 2 * mmap.PAGESIZE, mmap.MAP_PRIVATE)
+    record = (ctypes.c_char * 32).from_buffer(memory, mmap.PAGESIZE - 16 if spans_pages else 0)
+    record.raw = b"n" * 32
     vector = ctypes.create_string_buffer(
         struct.pack("QQ", ctypes.addressof(record), len(record)) * buffer_count)
     context, event = ctypes.c_ulong(), ctypes.create_string_buffer(32)
