@@ -30,15 +30,17 @@ def test_snapshot_of_sqlite_has_every_commit(journal_mode):
     writer, _ = start_mount(cluster, "writer")
     with contextlib.closing(sqlite3.connect(writer / "data", isolation_level=None)) as database:
         database.executescript(f"PRAGMA locking_mode=EXCLUSIVE; PRAGMA journal_mode={journal_mode};"
-                               "PRAGMA cache_size=2; CREATE TABLE ledger (id, text)")
-        for _ in range(ROW_COUNT // 100):
+                               "PRAGMA synchronous=FULL; PRAGMA cache_size=2;"
+                               "CREATE TABLE ledger (id, text)")
+        rows_per_commit = 1 if journal_mode == "WAL" else 100
+        for _ in range(ROW_COUNT // rows_per_commit):
             database.execute("BEGIN")
-            database.executemany("INSERT INTO ledger VALUES (1, ?)", [("x" * 200,)] * 100)
+            database.executemany("INSERT INTO ledger VALUES (1, ?)",
+                                 [("x" * 200,)] * rows_per_commit)
             database.execute("COMMIT")
         database.executescript("BEGIN; UPDATE ledger SET id = 2")
         if IS_CONTROL:
             database.close()
-        run_program("sync", "--file-system", writer)
         cluster.run("snapshot", "create", "db", "monday")
     path = cluster.root / "monday"
     path.mkdir()
