@@ -153,7 +153,7 @@ bool FileEditor::MayFitWithoutOrphans(InodeNumber number, ByteRange range) const
       for (const Extent& extent : inode.extents.FindExtents(range)) {
         usable_bytes += extent.volume_range.length;
       }
-    } else if (metadata_.IsOrphan(other_number)) {
+    } else if (inodes_.IsKeptOnlyForReaders(other_number)) {
       usable_bytes += inode.extents.GetMappedBytes();
     }
   }

@@ -33,11 +33,16 @@ void InodeTable::MarkModified(InodeNumber number) {
   transaction.PutInode(number, MakeModifiedAttributes(metadata_.GetInode(number), 0));
   journal_.ApplyWithoutJournaling(transaction);
   inodes_with_unsaved_times_.insert(number);
-  if (clock_.Now() >= GetInodeState(number).next_time_save) {
+  ++inode_states_[number].overwrite_count;
+  if (clock_.Now() >= inode_states_[number].next_time_save) {
     SaveTimes(number);
-  } else if (!time_saver_.IsRunning()) {
-    time_saver_ = SaveTimesAfterInterval();
+  } else {
+    ScheduleTimeSave();
   }
+}
+
+void InodeTable::ScheduleTimeSave() {
+  if (!time_saver_.IsRunning()) time_saver_ = SaveTimesAfterInterval();
 }
 
 void InodeTable::RecordTimeSave(InodeNumber number) {
@@ -46,11 +51,7 @@ void InodeTable::RecordTimeSave(InodeNumber number) {
 
 Task<> InodeTable::SaveTimesAfterInterval() {
   co_await Sleep(clock_, kTimeSaveInterval);
-  SaveAllTimes();
-}
-
-void InodeTable::SaveAllTimes() {
-  while (!inodes_with_unsaved_times_.empty()) SaveTimes(*inodes_with_unsaved_times_.begin());
+  for (const InodeNumber number : std::set(inodes_with_unsaved_times_)) SaveTimes(number);
 }
 
 void InodeTable::SetWriteThroughEpoch(WriterEpoch epoch) {
@@ -81,10 +82,59 @@ Task<Status> InodeTable::InvalidateFormerSizes(InodeNumber number, ByteRange ran
 }
 
 void InodeTable::SaveTimes(InodeNumber number) {
-  if (inodes_with_unsaved_times_.erase(number) == 0) return;
+  if (inodes_with_unsaved_times_.contains(number) && !inode_states_[number].is_saving_times) {
+    time_saves_.Add(SaveTimesInBackground(number));
+  }
+}
+
+Task<> InodeTable::SaveTimesInBackground(InodeNumber number) {
+  inode_states_[number].is_saving_times = true;
+  co_await CommitTimesAfterWrites(number, /*covers_whole_second=*/true);
+  if (metadata_.FindInode(number) == nullptr) co_return;
+  inode_states_[number].is_saving_times = false;
+  if (inodes_with_unsaved_times_.contains(number) && queue_.GetFailure().ok()) ScheduleTimeSave();
+}
+
+// The entry does not wait for the writes as journal dependencies, because a stalled overwrite would
+// then delay the commits of all other files.
+Task<> InodeTable::CommitTimesAfterWrites(InodeNumber number, bool covers_whole_second) {
+  if (!inodes_with_unsaved_times_.contains(number)) co_return;
+  const auto get_change_second = [&] {
+    return std::chrono::nanoseconds(metadata_.GetInode(number).attributes.change_time_ns) / 1s;
+  };
+  const auto initial_second = get_change_second();
+  const Attributes attributes = metadata_.GetInode(number).attributes;
+  const ChangeNumber initial_change = inode_states_[number].last_change;
+  uint64_t overwrite_count = inode_states_[number].overwrite_count;
+  for (bool may_repeat = true; may_repeat;) {
+    may_repeat = covers_whole_second && get_change_second() == initial_second;
+    const uint64_t awaited_count = inode_states_[number].overwrite_count;
+    if (!(co_await queue_.WaitForInode(number)).ok()) co_return;
+    if (!inodes_with_unsaved_times_.contains(number)) co_return;
+    if (inode_states_[number].overwrite_count == awaited_count) {
+      overwrite_count = awaited_count;
+      break;
+    }
+  }
+  InodeState& state = inode_states_[number];
+  if (overwrite_count <= state.saved_overwrite_count) co_return;
+  const Attributes current = metadata_.GetInode(number).attributes;
+  // Another change of the inode has journaled later times, which this entry must not revert.
+  if (state.last_change != initial_change) overwrite_count = state.overwrite_count;
+  Attributes saved = current;
+  if (overwrite_count == state.overwrite_count) {
+    inodes_with_unsaved_times_.erase(number);
+  } else {
+    saved.modification_time_ns = attributes.modification_time_ns;
+    saved.change_time_ns = attributes.change_time_ns;
+  }
+  state.saved_overwrite_count = overwrite_count;
   Transaction transaction;
-  transaction.PutInode(number, metadata_.GetInode(number).attributes);
-  inode_states_[number].last_time_change = journal_.Commit(transaction);
+  transaction.PutInode(number, saved);
+  state.last_time_change = journal_.Commit(transaction);
+  Transaction restoration;
+  restoration.PutInode(number, current);
+  journal_.ApplyWithoutJournaling(restoration);
   RecordTimeSave(number);
 }
 
@@ -117,6 +167,13 @@ void InodeTable::DeleteRetainedOrphan(InodeNumber number) {
 void InodeTable::DeleteInodesKeptForReaders() {
   ReleaseReplacedInodes();
   while (!retained_orphans_.empty()) DeleteInode(*retained_orphans_.begin());
+}
+
+bool InodeTable::IsKeptOnlyForReaders(InodeNumber number) const {
+  return metadata_.IsOrphan(number) &&
+         std::cmp_equal(GetInodeState(number).reference_count,
+                        std::ranges::count(replaced_inodes_, number,
+                                           &std::pair<Instant, InodeNumber>::second));
 }
 
 void InodeTable::DeleteInode(InodeNumber number) {
@@ -159,15 +216,20 @@ Task<Errno> InodeTable::Sync(InodeNumber number) {
 }
 
 Task<Errno> InodeTable::SyncWithTimes(InodeNumber number) {
-  SaveTimes(number);
+  const Task<Errno> sync = Sync(number);
+  co_await CommitTimesAfterWrites(number, /*covers_whole_second=*/false);
   const ChangeNumber change = GetInodeState(number).last_time_change;
-  if (const Errno error = co_await Sync(number)) co_return error;
+  if (const Errno error = co_await sync) co_return error;
   co_return (co_await journal_.WaitUntilDurable(change)).ok() ? 0 : EIO;
 }
 
 Task<Status> InodeTable::SyncAll() {
-  SaveAllTimes();
   const Task<Status> writes = queue_.WaitForRange({0, kMaxVolumeBytes});
+  std::vector<Task<>> commits;
+  for (const InodeNumber number : std::set(inodes_with_unsaved_times_)) {
+    commits.push_back(CommitTimesAfterWrites(number, /*covers_whole_second=*/false));
+  }
+  for (const Task<>& commit : commits) co_await commit;
   CLEAT_CO_RETURN_IF_ERROR(co_await journal_.WaitUntilDurable(journal_.GetLastChange()));
   co_return co_await writes;
 }

@@ -20,8 +20,8 @@ class InodeTable {
 
   // A Sync of any of `inodes` waits for the transaction.
   void Commit(const Transaction& transaction, std::initializer_list<InodeNumber> inodes);
-  // Sets the modification time, and journals it within 1 s: at once if the stored one is older
-  // than that. Sync does not wait for the entry.
+  // Sets the modification time, and journals it once the file's writes are durable. That wait
+  // starts within 1 s: at once if the stored time is older than that. Sync does not wait for it.
   void MarkModified(InodeNumber number);
   // Call with a transaction that sets the file's modification time to the present.
   void RecordTimeSave(InodeNumber number);
@@ -40,6 +40,8 @@ class InodeTable {
   void DeleteRetainedOrphan(InodeNumber number);
   // For a writer that lacks space.
   void DeleteInodesKeptForReaders();
+  // Whether DeleteInodesKeptForReaders would delete the inode.
+  bool IsKeptOnlyForReaders(InodeNumber number) const;
   // A reader's open is several requests, so an inode outlives the name that a rename gives to
   // another, unless its space is needed.
   void RetainReplacedInode(InodeNumber number);
@@ -58,13 +60,20 @@ class InodeTable {
     uint64_t reference_count = 0;
     ChangeNumber last_change = 0;
     ChangeNumber last_time_change = 0;
+    uint64_t overwrite_count = 0;
+    uint64_t saved_overwrite_count = 0;  // The overwrites that the journaled time covers.
+    bool is_saving_times = false;
     Instant next_time_save = Instant::min();
     FormerSizes former_sizes;
   };
 
   InodeState GetInodeState(InodeNumber number) const;
   void DeleteInode(InodeNumber number);
-  void SaveAllTimes();
+  // Journals the present times once the file's writes are durable. With `covers_whole_second`, it
+  // also waits for writes that start meanwhile in the same second, the resolution of rsync.
+  Task<> CommitTimesAfterWrites(InodeNumber number, bool covers_whole_second);
+  Task<> SaveTimesInBackground(InodeNumber number);
+  void ScheduleTimeSave();
   Task<> SaveTimesAfterInterval();
   Task<> ReleaseReplacedInodesWhenDue();
 
@@ -81,6 +90,7 @@ class InodeTable {
   std::deque<std::pair<Instant, InodeNumber>> replaced_inodes_;  // By release time.
   Task<> replaced_inode_releaser_;
   Task<> time_saver_;
+  TaskGroup time_saves_;
 };
 
 // Returns the attributes of `inode` after a modification at this time.

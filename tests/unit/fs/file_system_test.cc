@@ -61,6 +61,28 @@ TEST(FileSystemTest, TimeOfOverwriteIsJournaledWithoutRequest) {
   }
 }
 
+TEST(FileSystemTest, TimeOfOverwriteIsJournaledAfterItsData) {
+  TestFileSystem system;
+  const InodeNumber file = system.CreateFile("file", "contents");
+  const auto get_time = [&](FileSystem& file_system) {
+    EXPECT_EQ(system.Run(file_system.Refresh()), 0);
+    return file_system.GetMetadata().GetInode(file).attributes.modification_time_ns;
+  };
+  const auto old_time = get_time(*system.reader);
+  system.storage.full_range =
+      system.writer->GetMetadata().GetInode(file).extents.FindExtents().front().volume_range;
+  ASSERT_EQ(system.Run(system.writer->Write(file, 0, Buffer::CopyFrom("C"))), 0);
+  system.scheduler.RunFor(3s);
+  EXPECT_EQ(get_time(*system.reader), old_time);
+  Task<Errno> sync = system.writer->SyncWithTimes(file);
+  system.CreateFile("other", "contents");  // The stalled overwrite does not delay the journal.
+  EXPECT_EQ(get_time(*system.reader), old_time);
+  system.storage.full_range = {};
+  ASSERT_EQ(system.Run(std::move(sync)), 0);
+  EXPECT_GT(get_time(*system.reader), old_time);
+  EXPECT_EQ(get_time(*system.reader), get_time(*system.writer));
+}
+
 TEST(FileSystemTest, AllocatingAppendCostsOneDataWriteAndOneJournalWrite) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "");

@@ -1,0 +1,17 @@
+# K901: the time of an overwrite was stored before its data
+
+**Found by** an independent test of the mount's fixes (model-run). It is a regression of [K737's fix](k737-stale-modification-time.md).
+
+**Symptom.** On a link of 25 Mbit/s, a snapshot or a reader had a file's final modification time with 8 MiB of old data. `rsync` copied that, and skipped the file from then on.
+
+**Cause.** The timer, `fsync`, `syncfs` and `close` journaled the time in memory without waiting for the file's writes.
+
+**Fix.** All of them use `InodeTable::CommitTimesAfterWrites`, which notes the time, waits for the file's writes, and journals the noted time. `rsync` compares whole seconds, so the timer also waits for writes that start meanwhile in the same second.
+
+**Rejected.** Making overwrites dependencies of the next journal entry. A stalled chunk would then stop the commits of all files, and on a full cluster the deletions too.
+
+**Cost.** `fsync`, `syncfs` and `close` after an overwrite write the data and the entry in sequence, not in parallel. `fdatasync` is unchanged. Not measured.
+
+**Remains open.** Any other record of the inode's attributes still has the time in memory. That was shown for `chmod`. By reading, it also holds for an append, a truncation, the unmapping of a hole, an overwrite across a former size and a metadata dump.
+
+**Tests.** `FileSystemTest.TimeOfOverwriteIsJournaledAfterItsData` and `test_time_is_not_stored_before_overwritten_data`, whose variant `snapshot_after_chmod` is an expected failure.
