@@ -153,3 +153,8 @@ So the new features explain most of the growth, but the scheduler did not shrink
 ## Not done
 
 Overload has not been repeated on separate machines with the new window. [load-sweep.md](load-sweep.md) has the slowdowns that remain.
+
+## The mutation `schedule_forgets_long_iterations`
+
+The load sweep caught this mutation only through an occasional violation of S3, by a seed that changed with the code: first 57, then 237. After the correctness fixes neither caught it,
+and a search of the other seeds had found none when it was stopped after 11 minutes. `SliceQueueTest` now measures the mutation's own effect, the slices' share beside long iterations, with and without it.
