@@ -24,3 +24,7 @@ waits outside these conditions. Evidence is also missing after a close with an u
 
 **Tests.** `WitnessTest.DISABLED_DeadWriterDelaysNoFailover` is the second history, and is expected to fail. `FencedWriterIsNoWitnessForItsDeadSuccessor` and `NewWriterIsNoWitnessForItsDeadPredecessor` are
 the first. The model's `MERGE_WITHOUT_WITNESS` shows the loss.
+
+**An independent review of this argument (model-run)** found that it holds only for a dead writer beside a member that is down. It does not cover a writer that closed or was fenced with an
+unanswered write, which had the payload, nor a damaged member, a restore or a copied directory. Those waits have fixes left to try. The review also found the simulator's excuse for the fenced writer too wide:
+it accepts any error on any chunk, and should open a new writer first instead.

@@ -60,3 +60,6 @@ A deletion is also missed if its only witness is a disk that joined after an ear
 
 **Tests.** `NodeListRestoreTest`, `WitnessedForkRestoreTest`, `test_restore_serves_history_before_forced_recovery`, and
 `HideForcedRecovery` in the simulator, which catches the mutation `trust_agreeing_members`. `HiddenForkRestoreTest` has an incomplete list and no witness.
+
+**An independent review of this argument (model-run)** found that it holds for a forced recovery of which no evidence is left. It does not cover deletions, whose recording was rejected and not shown
+impossible, nor disks that were given up, nor a stopped controller with intact state, which a restore does not seem to await.

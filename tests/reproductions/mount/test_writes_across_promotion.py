@@ -18,7 +18,7 @@ from testbed.page_faults import AbsentPage
 from testbed.processes import get_program
 from testbed.timing import poll_until
 
-FILE_COUNT, ROUND_COUNT = 128, 5
+FILE_COUNT, ROUND_COUNT = 128, 15
 
 
 def try_append(descriptor, data):

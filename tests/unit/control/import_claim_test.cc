@@ -63,6 +63,8 @@ TEST_F(ImportClaimTest, TemporarySnapshotOnItsOwnIsAGuard) {
 
 TEST_F(ImportClaimTest, CreatedVolumeIsLockedBeforeItsGuard) {
   volume_.set_is_import_target(true);
+  EXPECT_FALSE(CheckImportClaim(volume_, {}).ok());  // A restore raises the epoch too.
+  volume_.set_snapshot_id(1);
   EXPECT_TRUE(CheckImportClaim(volume_, {}).ok());
   volume_.clear_writer_epoch();
   EXPECT_EQ(CheckImportClaim(volume_, {}).code(), StatusCode::kConflict);
