@@ -61,3 +61,16 @@ Three alternating runs on a separate 32-core virtual machine, with default setti
 
 The later commit had the higher p99 and the lower pgbench rate in every pair, but it also waited longer for the host in each. A regression is neither shown nor
 excluded. The first load was a poor choice: it puts 3,000 commits/s on one commit log, and its p99 is far above that of the mix on 20 volumes in both versions.
+
+## The fixes since 0.3.0
+
+The first two commands above ran alternately with `c03c3123`, three times each, on an idle virtual machine with 32 AMD EPYC cores, with the cluster on tmpfs. No read was wrong, and no request failed.
+
+| Measure | `c03c3123` | `1000b39a` |
+| --- | --- | --- |
+| Commits in the mix: p50, µs | 141, 109, 115 | 117, 116, 119 |
+| p99, µs | 705, 438, 473 | 481, 451, 489 |
+| Reads in the mix: p50, µs | 95, 80, 83 | 81, 78, 85 |
+| 16 KiB writes/s at depth 64 | 50,858, 51,967, 53,331 | 53,557, 54,539, 49,021 |
+
+The differences are within the spread of the runs. This covers the block path only: [K725](bugs/k725-stale-attributes-after-pause.md) has the cost to a mount.

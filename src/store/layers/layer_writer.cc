@@ -39,6 +39,7 @@ Task<Status> LayerWriter::RecoverLayers() {
 
 Task<Status> LayerWriter::ScrubSummaries() {
   std::vector<LayerNumber> numbers;
+  numbers.reserve(layers_.frozen.size());
   for (const Layer& layer : layers_.frozen) numbers.push_back(layer.number);
   Status failure;
   for (const LayerNumber number : numbers) {

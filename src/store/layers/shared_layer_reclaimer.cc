@@ -49,6 +49,7 @@ Task<> SharedLayerReclaimer::FreeAllFiles() {
 Task<Status> SharedLayerReclaimer::FreeFile(const std::string& name, const SharedFile& file) {
   // No sharer can then be cloned, or give up the file so that another merges into it.
   std::vector<Semaphore::Permit> locks;
+  locks.reserve(file.sharers.size());
   for (const auto& replica : file.sharers) locks.push_back(co_await replica->LockLayers());
   std::map<std::string, HiddenLayer> layers_by_viewer;
   for (const auto& replica : file.sharers) {
@@ -62,6 +63,7 @@ Task<Status> SharedLayerReclaimer::FreeFile(const std::string& name, const Share
     layers_by_viewer.emplace(layer->viewer->GetFileName(), *layer);
     co_await replica->GetImageStack().GetReaders().WaitForEarlierOperations();
   }
+  // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): it outlives its calls.
   const auto select = [&](const RangeSet& spans, RangeSet& data) -> Task<Status> {
     for (const auto& [viewer_name, layer] : layers_by_viewer) {
       data = IntersectRanges(data, co_await ListHiddenBlocks(*layer.image, *layer.viewer, spans));

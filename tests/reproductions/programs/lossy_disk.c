@@ -54,7 +54,7 @@ static int WriteBytes(const char* path, const char* data, size_t length, off_t o
   for (size_t position = 0; position < length; position += kBlockBytes) {
     const char* block = data + position;
     if (ContainsMarker(block, kBlockBytes, "LOSS-MARKER") && unlink(loss_trigger) == 0) continue;
-    if (pwrite(backing_descriptor, block, kBlockBytes, offset + position) < 0) return -errno;
+    if (pwrite(backing_descriptor, block, kBlockBytes, offset + (off_t)position) < 0) return -errno;
   }
   return (int)length;
 }
