@@ -25,6 +25,14 @@ constexpr size_t kMaxNewNodeCount = 4096;
 
 static_assert(kTermStartTimeout * (1U << kMaxPreemptionCount) < kStableTenure);
 
+// The node has then found the leader, and sends a standby nothing that would reset its refusals.
+bool HasRegisteredSince(const MetadataCache& cache, NodeId node, uint64_t boot_count) {
+  const StoredValue* stored = cache.FindValue(MakeNodeKey(node));
+  proto::NodeRecord record;
+  return stored != nullptr && record.ParseFromString(stored->value) &&
+         record.boot_count() != boot_count;
+}
+
 }  // namespace
 
 void LeaderMonitor::RecordRefusedHeartbeat(NodeId node, uint64_t cluster_id) {
@@ -99,7 +107,8 @@ size_t LeaderMonitor::CountUnservedNodes(const proto::ClusterRecord& cluster) co
     const Refusals& refusals = entry.second;
     return (refusals.cluster_id == cluster.cluster_id() || refusals.cluster_id == 0) &&
            refusals.last_at >= earliest &&
-           refusals.last_at - refusals.first_at >= kMinUnservedDuration;
+           refusals.last_at - refusals.first_at >= kMinUnservedDuration &&
+           !HasRegisteredSince(cache_, entry.first, refusals.boot_count);
   });
 }
 

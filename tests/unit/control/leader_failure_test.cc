@@ -51,6 +51,24 @@ TEST_F(LeaderFailureTest, LeaderThatHearsNoNodeGivesWayToAStandbyThatHearsAMinor
   EXPECT_EQ(GetClusterStatus().live_node_count(), 2);
 }
 
+// K920. A standby refuses each node during the election, and again while the node starts.
+TEST_F(LeaderFailureTest, NodesThatRestartSoonAfterAnElectionCauseNoOther) {
+  for (Duration delay = 4s; delay < 6s; delay += 250ms) {
+    TestController& leader = GetLeader();
+    const size_t previous_count = election_count_;
+    leader.machine->LosePower();
+    ASSERT_TRUE(WaitUntil([&] { return election_count_ > previous_count; }));
+    StartController(&leader - controllers_.data());
+    simulation_.RunFor(delay);
+    for (TestNode& node : nodes_) {
+      node.machine->LosePower();
+      StartNode(node);
+    }
+    simulation_.RunFor(30s);
+    EXPECT_EQ(election_count_, previous_count + 1) << delay / 1ms << " ms";
+  }
+}
+
 TEST_F(LeaderFailureTest, LeaderStaysWhileAllNodesAreDown) {
   for (TestNode& node : nodes_) node.machine->LosePower();
   simulation_.RunFor(120s);
