@@ -11,7 +11,7 @@ from harness.command import CLEAT
 from testbed.client import (
     OpenError, Volume, describe_page, make_page, try_open_writer, write_and_close, write_pages)
 from testbed.cluster import CHUNKSERVERS, get_group_id, start_cluster
-from testbed.conditions import wait_for_idle_disks
+from testbed.conditions import wait_for_idle_disks, wait_until_ready
 from testbed.disks import roll_back_disk, save_disk
 from testbed.loads import start_verified_load
 from testbed.metadata import back_up_metadata, replace_etcd, restore_metadata
@@ -107,12 +107,14 @@ def test_forced_recovery_prefers_partial_replica():
     cluster.replace_disk(wiped)
     roll_back_disk(cluster, rolled_back, copy_path)
     cluster.try_start_nodes([lagging, wiped, rolled_back])
+    wait_until_ready(cluster, rolled_back)  # Another thread admits its directory.
     recovery = cluster.run(
         "volume", "force-recover", "db", "--accept-data-loss", "--json", check=False
     )
     if recovery.returncode == 1 and "--discard-replicas-on" in recovery.stderr:
         log_step(f"the recovery was refused: {recovery.stderr[:150]}")
         return
+    assert recovery.returncode == 0, recovery.stderr
     source = json.loads(recovery.stdout)["chunks"][0]["source"]
     cluster.wait_until_healthy()
     reader = Volume()
