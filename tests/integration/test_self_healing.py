@@ -410,7 +410,9 @@ def test_drain_is_started_without_waiting_and_cancelled(start_cluster):
 def test_idle_chunkserver_exits_when_its_files_are_deleted(cluster):
     write_pattern(cluster.config, cluster.create_volume("v"))
     node = cluster.get_node(cluster.get_primary("v"))
-    shutil.rmtree(node.data_directory)
+    # The running node may create a file, as for a checkpoint, while the others are deleted.
+    wait_until(lambda: shutil.rmtree(node.data_directory, ignore_errors=True)
+               or not node.data_directory.exists(), "the deletion of the data directory")
     wait_until(lambda: not cluster.get_node(node.name).running, "the chunkserver's exit")
     assert "was deleted from the data directory" in cluster.format_log_tails()
     cluster.allow_new_disk(node.name)
