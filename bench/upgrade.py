@@ -1,11 +1,13 @@
 #!/usr/bin/python3
 """Upgrades a cluster of the release in bench/BASELINE node by node, under verified load.
 
-Nodes of both releases are killed meanwhile. See bench/README.md.
+Nodes of both releases are killed meanwhile, and the release must then refuse the upgraded metadata.
+See bench/README.md.
 """
 
 import argparse
 import json
+import re
 import signal
 import tempfile
 import time
@@ -67,6 +69,21 @@ class Upgrade:
                 self.fail_beside_lagging_node(name, other)
                 self.fail_beside_lagging_node(other, name)
 
+    def check_old_controller_refuses(self) -> None:
+        names = [name for name, node in self.nodes.items() if node["role"] == "controller"]
+        for name in names:
+            self.new.stop_node(name, signal.SIGTERM)
+        log = Path(self.nodes[names[0]]["log"])
+        log_size = len(log.read_text())
+        self.old.start_node(names[0])
+        wait_until(lambda: bool(re.search("cannot lead: .*format version",
+                                          log.read_text()[log_size:])),
+                   "the release's controller refuses the metadata", timeout_s=60)
+        self.old.stop_node(names[0], signal.SIGTERM)
+        for name in names:
+            self.start_node(name)
+        self.new.wait_until_healthy()
+
 
 def run_upgrade(old: CleatCluster, new: CleatCluster, arguments: argparse.Namespace) -> None:
     """One volume has a client of each release. Each reads back all its data at the end."""
@@ -93,6 +110,7 @@ def run_upgrade(old: CleatCluster, new: CleatCluster, arguments: argparse.Namesp
             if stall_s > MAX_STALL_S:
                 raise BenchmarkError(f"the stall exceeds {MAX_STALL_S} s")
             run_command(*new.client_command, "volume", "verify", name)
+    upgrade.check_old_controller_refuses()
     print(f"PASSED: the upgrade took {elapsed_s:.1f} s")
 
 
