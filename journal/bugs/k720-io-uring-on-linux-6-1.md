@@ -17,7 +17,7 @@ If the probe cannot run, the version decides: the first fix assumed no poll then
 | Accepting any call of the `read` and `write` families, as before | io_uring starts a linked request when any system call returns, such as a `write` to a pipe |
 
 **K850.** A request that io_uring starts at the end of `io_submit`, of a splice, or of a call in the same direction on the same file still passed, and a new test lost a write that way.
-Where no poll would show it, the mount now also looks for io_uring in `/proc/TID/stack`. Only root may read that, so the bug remains for other users' mounts.
+Where no poll would show it, the mount now also looks for io_uring in `/proc/TID/stack`. Only root may read that, so other users' mounts need [another rule](k850-linked-write-without-root.md).
 To them, a loop of `write` calls shows the same request, system call, position and I/O counters.
 
 **Cost.** One to three reads of `/proc` for each such transfer, and a wait until the caller sleeps. On Linux 6.1 that is only after `fcntl(O_DIRECT)`; on 6.12 also for a reader with passthrough. Not measured.

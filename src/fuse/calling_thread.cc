@@ -8,6 +8,7 @@
 #include <bit>
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 #include <vector>
 
 #include "base/units.h"
@@ -27,13 +28,17 @@ bool IsProcOfOwnNamespace() {
   return std::filesystem::read_symlink("/proc/self", error) == std::to_string(getpid());
 }
 
+// Empty if /proc cannot show the thread.
+std::string GetThreadFilePath(pid_t thread_id, std::string_view name) {
+  static const bool kHasThreadFiles = IsProcOfOwnNamespace();
+  if (!kHasThreadFiles || thread_id == 0) return {};
+  return fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name);
+}
+
 // Returns the start of the file, or an empty string. One read suffices, which matters on the path
 // of a commit.
 std::string ReadThreadFile(pid_t thread_id, std::string_view name) {
-  static const bool kHasThreadFiles = IsProcOfOwnNamespace();
-  if (!kHasThreadFiles || thread_id == 0) return {};
-  const UniqueFd file(
-      open(fmt::format("/proc/{0}/task/{0}/{1}", thread_id, name).c_str(), O_RDONLY | O_CLOEXEC));
+  const UniqueFd file(open(GetThreadFilePath(thread_id, name).c_str(), O_RDONLY | O_CLOEXEC));
   std::array<char, 4 * kKiB> text{};
   const ssize_t length = file ? read(file.get(), text.data(), text.size()) : 0;
   return {text.data(), static_cast<size_t>(std::max<ssize_t>(length, 0))};
@@ -102,10 +107,19 @@ std::optional<bool> IsIoUringWorker(pid_t thread_id) {
   return (ParseStatField(text, kStatFlagsField) & kIoWorkerFlag) != 0;
 }
 
-bool HasIoUringOnStack(pid_t thread_id) {
+std::optional<bool> HasIoUringOnStack(pid_t thread_id) {
   const std::string text = ReadThreadFile(thread_id, "stack");
+  if (text.empty()) return std::nullopt;
   return text.find(" io_read+") != std::string::npos ||
          text.find(" io_write+") != std::string::npos;
+}
+
+bool MayHaveIoUringMapping(pid_t thread_id) {
+  std::ifstream mappings(GetThreadFilePath(thread_id, "maps"));
+  for (std::string line; std::getline(mappings, line);) {
+    if (line.ends_with("anon_inode:[io_uring]")) return true;
+  }
+  return !mappings.eof();
 }
 
 bool LacksCapability(pid_t thread_id, int capability) {

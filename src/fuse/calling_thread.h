@@ -38,8 +38,11 @@ struct SystemCall {
 bool IsThreadKilled(pid_t thread_id);
 // Returns nothing if /proc does not show the thread.
 std::optional<bool> IsIoUringWorker(pid_t thread_id);
-// For a thread that sleeps. Slow, and false unless the mount runs as root.
-bool HasIoUringOnStack(pid_t thread_id);
+// For a thread that sleeps. Slow, and returns nothing unless the mount runs as root.
+std::optional<bool> HasIoUringOnStack(pid_t thread_id);
+// Whether the thread's process has mapped a ring, or that is unknown. Slow, and blocks during page
+// faults.
+bool MayHaveIoUringMapping(pid_t thread_id);
 bool LacksCapability(pid_t thread_id, int capability);
 // Returns 0 if it is unknown.
 uint64_t ReadInodeNumber(pid_t thread_id, int descriptor);

@@ -8,6 +8,7 @@
 #include <bit>
 
 #include "fuse/calling_thread.h"
+#include "fuse/kernel_version.h"
 
 namespace cleat::cleatfs {
 namespace {
@@ -170,8 +171,9 @@ Task<Errno> TransferChecker::CheckNotIoUring(Transfer transfer, DirectIoFile& fi
         io_uring_support_->polls_before_transfer && (transfer.file.flags & O_NONBLOCK) == 0;
     if (!call && !would_have_polled) kind = ClassifyUnknownCaller();
     if (call && !IsPartOfCall(transfer, *call)) kind = CallerKind::kIoUring;
-    // It may also follow a call that would explain it.
-    if (!would_have_polled && HasIoUringOnStack(transfer.thread_id)) kind = CallerKind::kIoUring;
+    if (kind == CallerKind::kOther && !would_have_polled) {
+      kind = co_await ClassifyExplainedTransfer(transfer);
+    }
   }
   if (kind == CallerKind::kOther) co_return 0;
   if (kind == CallerKind::kIoUring && transfer.is_write && !transfer.UsesPageCache() &&
@@ -181,6 +183,22 @@ Task<Errno> TransferChecker::CheckNotIoUring(Transfer transfer, DirectIoFile& fi
   LogRefusal(transfer.thread_id, transfer.number,
              kind == CallerKind::kIoUring ? kIoUringReason : kUnknownCallerReason);
   co_return EINVAL;
+}
+
+// Without the thread's stack, only a process that has no ring is known not to use io_uring.
+Task<TransferChecker::CallerKind> TransferChecker::ClassifyExplainedTransfer(Transfer transfer) {
+  if (const std::optional<bool> is_io_uring = HasIoUringOnStack(transfer.thread_id)) {
+    co_return *is_io_uring ? CallerKind::kIoUring : CallerKind::kOther;
+  }
+  if (trusts_unknown_callers_) co_return CallerKind::kOther;
+  // IORING_SETUP_NO_MMAP permits a ring that /proc does not show.
+  static const bool kPermitsUnmappedRings = IsKernelAtLeast("6.5");
+  if (kPermitsUnmappedRings && (transfer.file.flags & O_DIRECT) != 0)
+    co_return CallerKind::kUnknown;
+  const auto may_have_ring = std::make_shared<bool>(true);
+  Callback<> search = [=] { *may_have_ring = MayHaveIoUringMapping(transfer.thread_id); };
+  std::ignore = co_await notifier_.RunInThread(std::move(search));
+  co_return *may_have_ring ? CallerKind::kUnknown : CallerKind::kOther;
 }
 
 bool TransferChecker::MayBeIoUringWrite(const Transfer& write) {

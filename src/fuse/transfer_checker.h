@@ -78,6 +78,9 @@ class TransferChecker {
   // Returns 0 if it is unknown, and nothing if no thread can read it.
   Task<std::optional<uint64_t>> ReadCallLength(pid_t thread_id, SystemCall call);
   Task<Errno> CheckNotIoUring(Transfer transfer, DirectIoFile& file);
+  // For a transfer that its thread's system call explains, but that io_uring may have started when
+  // that call returned.
+  Task<CallerKind> ClassifyExplainedTransfer(Transfer transfer);
   CallerKind ClassifyThread(pid_t thread_id);
   CallerKind ClassifyUnknownCaller() const {
     return trusts_unknown_callers_ ? CallerKind::kOther : CallerKind::kUnknown;

@@ -65,14 +65,16 @@ def run_script(script):
     header = SCRIPT_HEADER.format(config=config, build=BUILD_DIRECTORY)
     _, output = run_in_guest("bash", "-c", header + script, kernel_version="6.1",
                              shared_directories=[Path(config).parent])
-    return [line.partition("result: ")[2] for line in output.splitlines() if "result: " in line]
+    return [line.partition("result:")[2].strip() for line in output.splitlines()
+            if "result:" in line]
 
 
 def make_transfer_command(path, access, operation, method, count, length=4096):
     """The command reports the results of `count` io_uring calls with O_DIRECT."""
     flags, prefix = (access | os.O_DIRECT, "") if IS_CONTROL else (access, "set-direct ")
+    first_line = 2 if prefix else 1
     return (f"report $(transfer_at_position {path} {flags} {operation} {length} "
-            f"{prefix}{f'{method} ' * count} | tail -n {count} | tr ' ' :)\n")
+            f"{prefix}{f'{method} ' * count} | tail -n +{first_line} | tr ' ' :)\n")
 
 
 def parse_transfers(result):
@@ -147,19 +149,26 @@ def test_io_uring_is_recognized_in_other_call_on_stable_kernel():
 @pytest.mark.parametrize("user", ["root", "nobody"])
 def test_io_uring_passes_as_write_to_same_file(user):
     """K850: io_uring starts a write at the file position when its thread's write(2) to that file
-    returns, twice. `user` runs the mount and the caller.
+    returns, twice. `user` runs the mount and the caller. Only a mount without root may also refuse
+    that write(2), and it must serve a process that has no ring.
 
     Trigger: fcntl(2) sets O_DIRECT. Control: open(2) sets it."""
     script = ("start_mount writer\n"
               + make_transfer_command("/run/writer/log", os.O_WRONLY | os.O_CREAT, "write",
                                       "after-write", 2)
-              + "report $(stat --format %s /run/writer/log)\n")
-    transfers, size = run_script(
+              + "report $(stat --format %s /run/writer/log)\n"
+              + "export WITHOUT_RING=1\n"
+              + "".join(make_transfer_command("/run/writer/table", os.O_RDWR | os.O_CREAT,
+                                              operation, method, 2)
+                        for operation in ("write", "read") for method in ("aio", "synchronous")))
+    transfers, size, *other_transfers = run_script(
         "start_mount setup; chmod 777 /run /run/setup /dev/fuse\n"
         "install --mode=644 $CLEAT_CONFIG /run/config; CLEAT_CONFIG=/run/config\n"
         "mkdir /run/bin; cp $(which cleat transfer_at_position) /run/bin; PATH=/run/bin:$PATH\n"
         "export -f wait_until_ready start_mount report\n"
         f"setpriv --reuid={user} bash -c {shlex.quote(script)}")
+    assert [length for length, _ in parse_transfers(" ".join(other_transfers))] == [4096] * 8
+    assert user != "root" or len(parse_transfers(transfers)) == 2
     expected = sum(4096 + max(length, 0) for length, _ in parse_transfers(transfers))
     check_outcome(int(size) == expected, f"expected {expected} bytes; the file has {size}")
 

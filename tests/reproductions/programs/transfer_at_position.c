@@ -4,11 +4,12 @@
 //   position, vectored, worker, registered: io_uring with the offset -1; also with an iovec,
 //     IOSQE_ASYNC, or IOSQE_FIXED_FILE
 //   after-pipe: as position, linked to a poll that a write(2) to a pipe completes
-//   after-write: the same, but that write(2) is to the file itself
+//   after-write: the same, but that write(2) is to the file itself; its EINVAL ends the series
 //   short: as position, with 4 KiB
 //   explicit: io_uring with the offset that the position should have
 //   rewind, aio, synchronous: io_uring, Linux AIO, or pread(2) or pwrite(2), with the offset 0
 //   set-direct, close: no transfer; sets O_DIRECT, or closes all but the registered descriptor
+// With WITHOUT_RING in the environment, the process creates no ring.
 #include <fcntl.h>
 #include <liburing.h>
 #include <linux/aio_abi.h>
@@ -80,7 +81,9 @@ static long run_transfer(const char* method, struct iovec buffer, long position)
   }
   struct io_uring_cqe* completion;
   if (io_uring_submit(&ring) != 1 + follows_poll) exit(2);
-  if (follows_poll && write(pipe_ends[1], buffer.iov_base, 4096) != 4096) exit(2);
+  if (follows_poll && write(pipe_ends[1], buffer.iov_base, 4096) != 4096) {
+    exit(errno == EINVAL ? 0 : 2);
+  }
   if (io_uring_wait_cqe(&ring, &completion) != 0) exit(2);
   const long result = completion->res;
   io_uring_cqe_seen(&ring, completion);
@@ -93,8 +96,9 @@ int main(int argument_count, char** arguments) {
   descriptor = open(path, atoi(arguments[2]), 0644);
   is_write = strcmp(arguments[3], "write") == 0;
   const long length = atol(arguments[4]);
-  if (descriptor < 0 || io_uring_queue_init(8, &ring, 0) != 0 ||
-      io_uring_register_files(&ring, &descriptor, 1) != 0) {
+  if (descriptor < 0) return 2;
+  if (getenv("WITHOUT_RING") == NULL && (io_uring_queue_init(8, &ring, 0) != 0 ||
+                                         io_uring_register_files(&ring, &descriptor, 1) != 0)) {
     return 2;
   }
   char* data = aligned_alloc(4096, length);
