@@ -12,6 +12,10 @@
 
 **Cost.** `fsync`, `syncfs` and `close` after an overwrite write the data and the entry in sequence, not in parallel. `fdatasync` is unchanged. Not measured.
 
-**Remains open.** Any other record of the inode's attributes still has the time in memory. That was shown for `chmod`. By reading, it also holds for an append, a truncation, the unmapping of a hole, an overwrite across a former size and a metadata dump.
+**The other records.** That first fix left the time in every other record of the inode: of a `chmod`, an append, a truncation, a link, a rename, the unmapping of a hole, and a dump.
+Now the first overwrite pins the file's stored times in `JournalWriter`, which puts them into each record of that inode that it encodes (F6). Only `CommitTimesAfterWrites` advances or unpins them.
+So the time of an append beside an overwrite is also stored up to 2 s later. The cost is one pass over each transaction's records, which was not measured.
 
-**Tests.** `FileSystemTest.TimeOfOverwriteIsJournaledAfterItsData` and `test_time_is_not_stored_before_overwritten_data`, whose variant `snapshot_after_chmod` is an expected failure.
+**Left.** Two writes in one second with an `fsync` between them differ only in nanoseconds, as on a local file system. `rsync` needs `--modify-window=-1` to see that.
+
+**Tests.** `FileSystemTest.TimeOfOverwriteIsJournaledAfterItsData`, `NoRecordHasTimeOfOverwriteBeforeItsData`, `SyncStoresTimeThatWasSetBetweenOverwrites` and `test_time_is_not_stored_before_overwritten_data`.

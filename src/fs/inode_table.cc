@@ -25,14 +25,19 @@ InodeTable::InodeState InodeTable::GetInodeState(InodeNumber number) const {
 
 void InodeTable::Commit(const Transaction& transaction, std::initializer_list<InodeNumber> inodes) {
   const ChangeNumber change = journal_.Commit(transaction);
-  for (const InodeNumber number : inodes) inode_states_[number].last_change = change;
+  for (const InodeNumber number : inodes) {
+    inode_states_[number].last_change = change;
+    if (inodes_with_unsaved_times_.contains(number)) ++inode_states_[number].overwrite_count;
+  }
 }
 
 void InodeTable::MarkModified(InodeNumber number) {
+  if (inodes_with_unsaved_times_.insert(number).second) {
+    journal_.PinTimes(number, ModificationTimes(metadata_.GetInode(number).attributes));
+  }
   Transaction transaction;
   transaction.PutInode(number, MakeModifiedAttributes(metadata_.GetInode(number), 0));
   journal_.ApplyWithoutJournaling(transaction);
-  inodes_with_unsaved_times_.insert(number);
   ++inode_states_[number].overwrite_count;
   if (clock_.Now() >= inode_states_[number].next_time_save) {
     SaveTimes(number);
@@ -103,8 +108,7 @@ Task<> InodeTable::CommitTimesAfterWrites(InodeNumber number, bool covers_whole_
     return std::chrono::nanoseconds(metadata_.GetInode(number).attributes.change_time_ns) / 1s;
   };
   const auto initial_second = get_change_second();
-  const Attributes attributes = metadata_.GetInode(number).attributes;
-  const ChangeNumber initial_change = inode_states_[number].last_change;
+  const ModificationTimes initial_times(metadata_.GetInode(number).attributes);
   uint64_t overwrite_count = inode_states_[number].overwrite_count;
   for (bool may_repeat = true; may_repeat;) {
     may_repeat = covers_whole_second && get_change_second() == initial_second;
@@ -118,23 +122,16 @@ Task<> InodeTable::CommitTimesAfterWrites(InodeNumber number, bool covers_whole_
   }
   InodeState& state = inode_states_[number];
   if (overwrite_count <= state.saved_overwrite_count) co_return;
-  const Attributes current = metadata_.GetInode(number).attributes;
-  // Another change of the inode has journaled later times, which this entry must not revert.
-  if (state.last_change != initial_change) overwrite_count = state.overwrite_count;
-  Attributes saved = current;
   if (overwrite_count == state.overwrite_count) {
     inodes_with_unsaved_times_.erase(number);
+    journal_.UnpinTimes(number);
   } else {
-    saved.modification_time_ns = attributes.modification_time_ns;
-    saved.change_time_ns = attributes.change_time_ns;
+    journal_.PinTimes(number, initial_times);
   }
   state.saved_overwrite_count = overwrite_count;
   Transaction transaction;
-  transaction.PutInode(number, saved);
+  transaction.PutInode(number, metadata_.GetInode(number).attributes);
   state.last_time_change = journal_.Commit(transaction);
-  Transaction restoration;
-  restoration.PutInode(number, current);
-  journal_.ApplyWithoutJournaling(restoration);
   RecordTimeSave(number);
 }
 
@@ -183,6 +180,7 @@ void InodeTable::DeleteInode(InodeNumber number) {
   Commit(transaction, {});
   inode_states_.erase(number);
   inodes_with_unsaved_times_.erase(number);
+  journal_.UnpinTimes(number);
   retained_orphans_.erase(number);
   allocator_.StartReclamation(std::move(extents));
 }

@@ -60,7 +60,7 @@ class InodeTable {
     uint64_t reference_count = 0;
     ChangeNumber last_change = 0;
     ChangeNumber last_time_change = 0;
-    uint64_t overwrite_count = 0;
+    uint64_t overwrite_count = 0;        // With the other changes while the times are unsaved.
     uint64_t saved_overwrite_count = 0;  // The overwrites that the journaled time covers.
     bool is_saving_times = false;
     Instant next_time_save = Instant::min();
@@ -82,8 +82,8 @@ class InodeTable {
   JournalWriter& journal_;
   const Metadata& metadata_ = journal_.GetMetadata();
   SpaceAllocator& allocator_;
-  std::map<InodeNumber, InodeState> inode_states_;  // Growing a hash table would stall commits.
-  std::set<InodeNumber> inodes_with_unsaved_times_;
+  std::map<InodeNumber, InodeState> inode_states_;   // Growing a hash table would stall commits.
+  std::set<InodeNumber> inodes_with_unsaved_times_;  // Their times are pinned.
   bool retains_orphans_ = false;
   std::set<InodeNumber> retained_orphans_;
   Condition orphan_retained_;

@@ -31,11 +31,30 @@ void JournalWriter::ApplyWithoutJournaling(const Transaction& transaction) {
 
 ChangeNumber JournalWriter::Commit(const Transaction& transaction) {
   ApplyWithoutJournaling(transaction);
-  pending_records_ += transaction.GetBytes();
-  if (dumper_) dumper_->RecordChanges(transaction.GetBytes());
+  const std::string records = EncodeRecords(transaction);
+  pending_records_ += records;
+  if (dumper_) dumper_->RecordChanges(records);
   ++last_change_;
   if (!writer_.IsRunning()) writer_ = WritePendingRecords();
   return last_change_;
+}
+
+std::string JournalWriter::EncodeRecords(const Transaction& transaction) const {
+  std::string records(transaction.GetBytes());
+  std::string_view remainder = records;
+  while (const std::optional<RecordHeader> header = ConsumeStruct<RecordHeader>(remainder)) {
+    const size_t body_offset = records.size() - remainder.size();
+    std::string_view body = remainder.substr(0, header->body_bytes);
+    remainder.remove_prefix(body.size());
+    if (header->type != RecordType::kPutInode) continue;
+    const auto pinned = pinned_times_.find(header->inode);
+    if (pinned == pinned_times_.end()) continue;
+    Attributes attributes = ConsumeStruct<Attributes>(body).value_or(Attributes());
+    attributes.modification_time_ns = pinned->second.modification_time_ns;
+    attributes.change_time_ns = pinned->second.change_time_ns;
+    std::ranges::copy(ViewBytes(attributes), &records[body_offset]);
+  }
+  return records;
 }
 
 Task<Status> JournalWriter::WaitUntilDurable(ChangeNumber change) {
@@ -121,7 +140,7 @@ Task<> JournalWriter::WriteDump() {
       continue;
     }
     const uint64_t offset = dump_position_.GetVolumeOffset();
-    Buffer entry = EncodeAppend(dump_position_, dumper.TakeOutput().GetBytes());
+    Buffer entry = EncodeAppend(dump_position_, EncodeRecords(dumper.TakeOutput()));
     if (!(co_await WriteEntry(offset, std::move(entry))).ok()) co_return;
   }
 }
@@ -129,7 +148,7 @@ Task<> JournalWriter::WriteDump() {
 Task<Status> JournalWriter::StartGeneration() {
   CLEAT_CHECK(dumper_ && dumper_->IsFinished());
   JournalPosition next = dump_position_;
-  const Buffer entry = EncodeAppend(next, dumper_->TakeOutput().GetBytes());
+  const Buffer entry = EncodeAppend(next, EncodeRecords(dumper_->TakeOutput()));
   dumper_.reset();
   const Task<Status> dependencies = queue_.WaitForJournalDependencies();
   CLEAT_CO_RETURN_IF_ERROR(co_await WriteEntry(dump_position_.GetVolumeOffset(), entry));

@@ -9,6 +9,16 @@ namespace cleat::cleatfs {
 // Numbers the transactions of one writer, from 1.
 using ChangeNumber = uint64_t;
 
+// The times that an overwrite changes.
+struct ModificationTimes {
+  explicit ModificationTimes(const Attributes& attributes)
+      : modification_time_ns(attributes.modification_time_ns),
+        change_time_ns(attributes.change_time_ns) {}
+
+  int64_t modification_time_ns;
+  int64_t change_time_ns;
+};
+
 // Applies transactions to the metadata at once, and makes them durable in the background, in
 // order. Not thread-safe.
 class JournalWriter {
@@ -30,6 +40,13 @@ class JournalWriter {
   // Changes the metadata in memory only.
   void ApplyWithoutJournaling(const Transaction& transaction);
 
+  // Until UnpinTimes, each record of the inode in an entry or dump has `times` instead of those in
+  // memory, which may belong to data that is not durable (F6).
+  void PinTimes(InodeNumber number, ModificationTimes times) {
+    pinned_times_.insert_or_assign(number, times);
+  }
+  void UnpinTimes(InodeNumber number) { pinned_times_.erase(number); }
+
   // Returns the queue's failure, if any.
   Task<Status> WaitUntilDurable(ChangeNumber change);
   bool HasCapacity() const;
@@ -37,6 +54,8 @@ class JournalWriter {
   Task<> WaitForCapacity();
 
  private:
+  // Returns the records of `transaction` with the pinned times.
+  std::string EncodeRecords(const Transaction& transaction) const;
   Task<> WritePendingRecords();
   bool CanAppendPendingRecords() const;
   bool IsDumpRequired() const;
@@ -52,6 +71,7 @@ class JournalWriter {
   JournalPosition position_;
   Clock& clock_;
   WriteQueue& queue_;
+  std::map<InodeNumber, ModificationTimes> pinned_times_;
   std::string pending_records_;
   ChangeNumber last_change_ = 0;
   ChangeNumber durable_change_ = 0;

@@ -83,6 +83,70 @@ TEST(FileSystemTest, TimeOfOverwriteIsJournaledAfterItsData) {
   EXPECT_EQ(get_time(*system.reader), get_time(*system.writer));
 }
 
+TEST(FileSystemTest, NoRecordHasTimeOfOverwriteBeforeItsData) {
+  static constexpr uint64_t kUnitBytes = kExtentAlignmentBytes;
+  constexpr InodeNumber kFile = kRootInode + 1;
+  const std::map<std::string, std::function<Task<Errno>(Writer&)>> changes = {
+      {"chmod",
+       [](Writer& writer) { return writer.ChangeAttributes(kFile, {.permissions = 0600}); }},
+      {"utimens",
+       [](Writer& writer) { return writer.ChangeAttributes(kFile, {.modification_time_ns = 1}); }},
+      {"truncate",
+       [](Writer& writer) { return writer.ChangeAttributes(kFile, {.size_bytes = kUnitBytes}); }},
+      {"append",
+       [](Writer& writer) { return writer.Write(kFile, 4 * kUnitBytes, Buffer::CopyFrom("a")); }},
+      {"allocate", [](Writer& writer) { return writer.Allocate(kFile, {kMiB, 1}, false); }},
+      {"punch", [](Writer& writer) { return writer.PunchHole(kFile, {kUnitBytes, kUnitBytes}); }},
+      {"link", [](Writer& writer) { return writer.Link({kRootInode, "link"}, kFile); }},
+      {"rename",
+       [](Writer& writer) {
+         return writer.Rename({kRootInode, "file"}, {kRootInode, "new"}, true);
+       }},
+      {"none", [](Writer&) { return MakeCompletedTask(0); }}};
+  for (const auto& [name, start_change] : changes) {
+    SCOPED_TRACE(name);
+    TestFileSystem system;
+    ASSERT_EQ(system.CreateFile("file", std::string(4 * kUnitBytes, 'o')), kFile);
+    const auto get_time = [&](FileSystem& file_system) {
+      EXPECT_EQ(system.Run(file_system.Refresh()), 0);
+      return file_system.GetMetadata().GetInode(kFile).attributes.modification_time_ns;
+    };
+    const auto old_time = get_time(*system.reader);
+    const Inode& inode = system.writer->GetMetadata().GetInode(kFile);
+    system.storage.full_range = inode.extents.FindExtents({0, 1}).front().volume_range;
+    ASSERT_EQ(system.Run(system.writer->Write(kFile, 0, Buffer::CopyFrom("n"))), 0);
+    ASSERT_EQ(system.Run(start_change(*system.writer)), 0);
+    system.scheduler.RunFor(3s);
+    EXPECT_EQ(get_time(*system.reader), old_time);
+    const uint64_t generation = system.GetSuperblock().generation;
+    while (system.GetSuperblock().generation == generation) {
+      ASSERT_EQ(system.Run(system.writer->ChangeAttributes(kRootInode, {})), 0);
+    }
+    EXPECT_EQ(get_time(*system.reader), old_time) << "in a dump";
+    system.storage.full_range = {};
+    system.scheduler.RunFor(2s);
+    EXPECT_NE(get_time(*system.reader), old_time);
+    EXPECT_EQ(get_time(*system.reader), get_time(*system.writer));
+  }
+}
+
+TEST(FileSystemTest, SyncStoresTimeThatWasSetBetweenOverwrites) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    TestFileSystem system(seed);
+    const InodeNumber file = system.CreateFile("file", "contents");
+    ASSERT_EQ(system.Run(system.writer->Write(file, 0, Buffer::CopyFrom("C"))), 0);
+    const Task<Errno> earlier_sync = system.writer->SyncWithTimes(file);
+    ASSERT_EQ(system.Run(system.writer->ChangeAttributes(file, {.modification_time_ns = 1})), 0);
+    Task<Errno> sync = system.writer->SyncWithTimes(file);
+    const Inode& inode = system.writer->GetMetadata().GetInode(file);
+    system.storage.full_range = inode.extents.FindExtents({1, 1}).front().volume_range;
+    ASSERT_EQ(system.Run(system.writer->Write(file, 1, Buffer::CopyFrom("O"))), 0);
+    ASSERT_EQ(system.Run(std::move(sync)), 0);
+    ASSERT_EQ(system.Run(system.reader->Refresh()), 0);
+    EXPECT_EQ(system.reader->GetMetadata().GetInode(file).attributes.modification_time_ns, 1);
+  }
+}
+
 TEST(FileSystemTest, AllocatingAppendCostsOneDataWriteAndOneJournalWrite) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "");
@@ -419,7 +483,7 @@ TEST(FileSystemTest, PunchFreesWholeUnitsAndKeepsOtherBytes) {
 }
 
 TEST(FileSystemTest, SeriesOfHolesIsFreedTogetherExceptWhereWritten) {
-  constexpr uint64_t kUnitBytes = kExtentAlignmentBytes;
+  static constexpr uint64_t kUnitBytes = kExtentAlignmentBytes;
   TestFileSystem system;
   std::string contents(40 * kUnitBytes, 'a');
   const InodeNumber file = system.CreateFile("file", contents);
