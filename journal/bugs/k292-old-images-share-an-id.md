@@ -32,14 +32,7 @@ take the new entries for damage and erase the disk. Fragments keep the image ID:
 and the image was replaced with another member's from before the overwrite. Let the first history have a discard of a never written range at that seq. The images have one ID and no generations, and the log keeps no trace of a
 checkpointed write's range, so the two directories can be equal. Only a peer has the difference.
 
-**Fix for reads.** A start that finds version 1 sets the replica's scrub time to a mark, which the upgrade saves with no change of the format. The scrub is then due at once. Until it has ended, the primary's
-`UpgradeVerifier` compares each 2 MiB with a peer before it first reads them. One equal peer confirms them. If both peers agree against the primary, it is repaired. Otherwise the read waits.
-These digests do not count as a scrub's progress. Postponing the upgrade until the scrub was the alternative: it keeps the image exposed for longer.
+**First fix, for reads.** A mark in the replica's scrub time made the primary compare each 2 MiB with a peer before it first read them. It left copies unprotected, and had [three more gaps](k911-k913-unverified-images.md), whose fix replaced it.
 
-**Cost.** Only for data that 0.2.0 or earlier last wrote, until the first scrub has ended. The first read of each 2 MiB in an epoch costs a digest on two replicas, one at a time for each chunk.
-Reads wait while no peer is in sync. Not measured.
-
-**Remains.** A replica that copies from the bad member before that scrub gets its blocks, and the two then agree. For a rebuild that is the loss of two copies. For a member that only lags it is not, and a comparison of
-the source with the third member before each copied step could close it; that was not built. A block is also served unconfirmed if every peer in sync has it damaged.
-
-**Tests.** `test_image_replaced_before_upgrade_serves_stale_data`. Its first version passed on 0.3.0, because it forged the bytes that the fixture has anyway. The disabled case of `ImageUpgradeTest` shows what a copy gets.
+**Tests.** `test_image_replaced_before_upgrade_serves_stale_data`. Its first version passed on 0.3.0, because it forged the bytes that the fixture has anyway. `test_copy_of_replaced_image_outvotes_intact_member` shows the copy.
+It replaces a disabled case of `ImageUpgradeTest`, which asked one store alone to refuse the file: the two histories above show that none can.

@@ -210,11 +210,16 @@ struct DigestResponse {
   uint64_t reserved = 0;
 };
 
-// The payload of a DigestResponse. The replica's `frozen_id` may follow.
+// The payload of a DigestResponse. The replica's `frozen_id` and ImageOrigins may follow.
 struct DigestDetails {
   uint64_t digest = 0;
   uint32_t has_read_error = 0;
   uint32_t has_recent_read_error = 0;
+};
+
+struct MarkVerifiedRequest {
+  ReplicaAddress address;
+  ByteRange range;
 };
 
 struct LeaseStatus {
@@ -243,13 +248,15 @@ inline constexpr Method<ReplicaAddress, SealResponse> kSeal{30, kChunkservers};
 // The request's payload is as in rpc/disk_latency.h: a slower disk gets more records at once.
 inline constexpr Method<ReplicaAddress, Empty> kFetch{31, kChunkservers};
 inline constexpr Method<BeginCopyRequest, BeginCopyResponse> kBeginCopy{32, kChunkservers};
-// The response's trailer may have a DamageScope, the source's `allocated_bytes`, and
-// ImageBlocks::cut.
+// The response's trailer may have a DamageScope, the source's `allocated_bytes`,
+// ImageBlocks::cut and ImageBlocks::origins.
 inline constexpr Method<ReadImageRequest, ImageHeader> kReadImage{33, kChunkservers};
 inline constexpr Method<RepairRequest, Empty> kRepair{34, kChunkservers};
 inline constexpr Method<DigestRequest, DigestResponse> kDigest{35, kChunkservers};
 // The response's trailer is ReplicaState::damage, as ByteRange values.
 inline constexpr Method<ListDamageRequest, Empty> kListDamage{36, kChunkservers};
+// V6. All members are equal in the range. Only for a replica whose digest had ImageOrigins.
+inline constexpr Method<MarkVerifiedRequest, Empty> kMarkVerified{39, kChunkservers};
 // Answered at once: with kIoError while the recipient's disk has stalled.
 inline constexpr Method<Empty, Empty> kCheckDisk{37, kChunkservers};
 // Answered at once. The sender would give way to the recipient (P5).

@@ -83,9 +83,13 @@ Task<Result<ImageBlocks>> BlockTransfer::ExportImage(ByteRange range,
   }
   const ChunkView view = layer != nullptr ? image_.MakeLayerView(*layer, {WorkClass::kRepair})
                                           : image_.MakeView(overlay->extents, {WorkClass::kRepair});
+  const ReplicaHints hints = next.hints;
   CLEAT_CO_ASSIGN_OR_RETURN(
       ExportedBlocks exported,
       co_await ExportBlocks(view, *overlay, blocks, changed_after, max_read_bytes, policy));
+  // A scrub or an import may have changed the origins during the reads.
+  exported.blocks.origins = hints.GetOrigins(exported.blocks.range);
+  exported.blocks.origins.Add(next.hints.GetOrigins(exported.blocks.range));
   if (exported.damage.IsEmpty()) co_return std::move(exported.blocks);
   damage_.AddDamage(exported.damage.GetRanges());
   if (policy == DamagePolicy::kMark && (!exported.has_read_error || damage_.AddExportError())) {
@@ -160,6 +164,7 @@ Task<Status> BlockTransfer::WriteHoles(ImageBlocks blocks) {
 }
 
 Task<Status> BlockTransfer::RepairSnapshot(SnapshotId id, ImageBlocks blocks) {
+  metadata_.GetNext().hints.AddOrigins(blocks.origins, blocks.range.offset);
   return owner_.Detach(layers_.RepairSnapshot(id, std::move(blocks)));
 }
 
@@ -188,6 +193,8 @@ Task<Status> BlockTransfer::ImportImage(std::vector<ImageBlocks> batch, ImportFi
     CLEAT_CO_ASSIGN_OR_RETURN(std::vector<ImportedRun> decoded,
                               co_await DecodeBlocks(context_.images.scheduler, blocks));
     CLEAT_CO_RETURN_IF_ERROR(CheckAge(blocks));
+    // Also without a run, since an outdated source omits blocks that have changed.
+    next.hints.AddOrigins(blocks.origins, blocks.range.offset);
     if (blocks.checkpoint_seq < next.layers.copied_seq) {
       if (next.copy_target) continue;  // A copied layer has later blocks.
       co_return Status(StatusCode::kConflict, "blocks of checkpoint {} are older than a layer",

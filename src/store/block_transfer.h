@@ -60,8 +60,8 @@ class BlockTransfer {
   Task<Status> WriteIntactBlocks(std::vector<ImageBlocks> batch);
   // As WriteImage for the holes of `blocks` alone. It needs no disk space, and advances no copy.
   Task<Status> WriteHoles(ImageBlocks blocks);
-  // Replaces the damaged blocks of snapshot `id`. Fails with kNotFound if the replica or `blocks`
-  // lacks that snapshot.
+  // Replaces the damaged or different blocks of snapshot `id`. Fails with kNotFound if the replica
+  // or `blocks` lacks that snapshot.
   Task<Status> RepairSnapshot(SnapshotId id, ImageBlocks blocks);
   // Ends a pass over the whole chunk. If its blocks were those of a snapshot before the target, it
   // freezes them, and the copy continues from offset zero (Y3). Otherwise it installs the target as

@@ -10,11 +10,14 @@
 #include "base/status.h"
 #include "base/task.h"
 #include "base/work_class.h"
+#include "store/image_origins.h"
 #include "store/replica/replica_parts.h"
 
 namespace cleat {
 
 struct RangeDigest {
+  bool IsDamaged() const { return !corrupt_ranges.empty(); }
+
   ByteRange range;                        // The part of the chunk that was examined.
   uint64_t digest = 0;                    // It covers contents and offsets, so zeros equal holes.
   std::vector<ByteRange> corrupt_ranges;  // If there is any, `digest` has no meaning.
@@ -22,6 +25,7 @@ struct RangeDigest {
   // have not lasted for kReadErrorTimeout.
   bool has_read_error = false;
   bool has_recent_read_error = false;
+  ImageOrigins origins;  // Only MemberAccess sets it.
 };
 
 struct ReadBytes {

@@ -5,6 +5,7 @@
 #include "base/buffer.h"
 #include "base/byte_range.h"
 #include "base/ids.h"
+#include "store/image_origins.h"
 #include "store/snapshot_cut.h"
 
 namespace cleat {
@@ -24,7 +25,8 @@ struct ImageBlocks {
   Seq valid_at = 0;        // and none after this one.
   Buffer encoded;          // Opaque outside the store. Validated when it is written.
   DamageScope damage_scope = DamageScope::kOutdatedOrHole;
-  SnapshotCut cut;  // Y3. Empty unless they are the blocks of a frozen layer.
+  SnapshotCut cut;       // Y3. Empty unless they are the blocks of a frozen layer.
+  ImageOrigins origins;  // V6. The receiver adds them to its own.
 };
 
 // What a copy does at a damaged block.

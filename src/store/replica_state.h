@@ -1,11 +1,13 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
 #include "base/range_set.h"
 #include "replication/floor.h"
 #include "replication/request_table.h"
+#include "store/image_origins.h"
 
 namespace cleat {
 
@@ -51,14 +53,27 @@ struct Checkpoint {
   RequestTable request_table;
 };
 
-// K292. The ReplicaHints::scrub_time of an image that had version 1, until its next scrub has
-// ended. Its file may be another member's, which only a comparison with a peer shows.
-inline constexpr int64_t kUnverifiedScrubTime = 1;
+// The ReplicaHints::scrub_time of an image from before log version 4, until its first scrub.
+inline constexpr int64_t kOverdueScrubTime = 1;
 
 // What the store keeps for a replica's roles. A restart may return an earlier value.
 struct ReplicaHints {
+  // V6. Whether the blocks from `scrub_offset` on have ImageOrigins.
+  bool IsUnverified() const { return scrub_time < 0; }
+  ImageOrigins GetOrigins(ByteRange range) const {
+    return ImageOrigins::FromBits(IsUnverified() && range.end() > scrub_offset ? ~scrub_time : 0);
+  }
+  // For the blocks from `offset` on.
+  void AddOrigins(ImageOrigins origins, uint64_t offset) {
+    if (origins.IsEmpty()) return;
+    scrub_offset = IsUnverified() ? std::min(scrub_offset, offset) : offset;
+    origins.Add(GetOrigins({scrub_offset, 1}));
+    scrub_time = ~static_cast<int64_t>(origins.GetBits());
+  }
+
   Floor complete_prefix;  // P1
-  // When the last scrub ended, or else when the replica was first used, in Unix nanoseconds.
+  // When the last scrub ended, or else when the replica was first used, in Unix nanoseconds. A
+  // negative value is the complement of the ImageOrigins, and makes the scrub due.
   int64_t scrub_time = 0;
   uint64_t scrub_offset = 0;  // Everything below it has been digested since then.
 };

@@ -50,6 +50,10 @@ std::vector<SnapshotId> SnapshotReader::ListSnapshots() const {
   return ids;
 }
 
+SnapshotId SnapshotReader::GetLastListedId() const {
+  return metadata_.GetNext().checkpoint.request_table.GetSnapshots().GetLatestId();
+}
+
 std::optional<Seq> SnapshotReader::FindFinalCut(SnapshotId id) const {
   std::optional<Seq> cut_seq;
   records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {

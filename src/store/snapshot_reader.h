@@ -29,6 +29,8 @@ class SnapshotReader {
 
   // Returns the oldest snapshot in each layer, in order. The others have the same contents.
   std::vector<SnapshotId> ListSnapshots() const;
+  // ListSnapshots omits the snapshots above this ID.
+  SnapshotId GetLastListedId() const;
   // Fails with kCorruptData rather than return a byte that fails its checksum.
   Task<Result<Buffer>> Read(SnapshotId id, ByteRange range, WorkClass work_class);
   // Y7. Lists the blocks of snapshot `id` that changed since the earlier snapshot `base_id`, or all

@@ -350,12 +350,14 @@ Task<Status> LocalStore::AddClone(std::shared_ptr<LocalReplica> source, Snapshot
                      base.layers.frozen.size(), kMaxCloneLayers);
   }
   const Seq seq = AlignUp(base.cut_seq + 1, kCloneSeqAlignment);
-  const ReplicaMetadata metadata{.chunk = chunk,
-                                 .started_epoch = kCloneEpoch,
-                                 .started_last_seq = seq,
-                                 .checkpoint = {seq, RequestTable()},
-                                 .stable_epoch = kCloneEpoch,
-                                 .layers = base.layers};
+  ReplicaMetadata metadata{.chunk = chunk,
+                           .started_epoch = kCloneEpoch,
+                           .started_last_seq = seq,
+                           .checkpoint = {seq, RequestTable()},
+                           .stable_epoch = kCloneEpoch,
+                           .layers = base.layers};
+  const ReplicaHints& hints = source->GetHints();
+  metadata.hints.AddOrigins(hints.GetOrigins({0, kChunkBytes}), hints.scrub_offset);
   const LogLimits& limits = log_.GetLimits();
   if (context_.metadata_charge + limits.GetCharge(EncodeDescriptor(metadata).size()) >
       limits.GetMaxMetadataCharge()) {
@@ -450,7 +452,10 @@ Task<Status> LocalStore::CheckFiles() {
     const auto next = replicas_.upper_bound(last_checked_chunk_);
     const auto [chunk, replica] = next == replicas_.end() ? *replicas_.begin() : *next;
     last_checked_chunk_ = chunk;
-    co_await replica->CheckImageFile();
+    co_await replica->CheckImageFile(std::max<size_t>(kFileCheckPeriod / kStateRefreshInterval *
+                                                          std::min(max_count, replicas_.size()) /
+                                                          replicas_.size(),
+                                                      1));
   }
   co_return Status();
 }

@@ -11,6 +11,8 @@ namespace cleat {
 namespace {
 
 constexpr uint64_t kMaxDigestStepBytes = 64 * kMiB;
+// In the trailer of a kReadImage response.
+constexpr size_t kOriginsOffset = sizeof(DamageScope) + sizeof(uint64_t) + sizeof(SnapshotCut);
 
 Status CheckBlockRange(ByteRange range) {
   if (!range.empty() && range.FitsWithin(kChunkBytes) && range.offset % kBlockBytes == 0 &&
@@ -189,9 +191,10 @@ Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageReques
   const uint32_t crc = ComputeCrc32c(blocks.encoded.view());
   std::string trailer(ViewBytes(DamageScope()));
   trailer += ViewBytes(replica.GetState().allocated_bytes);
-  const bool omits_data = policy == DamagePolicy::kOmitData;
-  if (!blocks.cut.IsEmpty() || omits_data) trailer += ViewBytes(blocks.cut);
-  if (omits_data) trailer += replica.GetStored().GetBlockTransfer().BuildSnapshotTable().Encode();
+  trailer += ViewBytes(blocks.cut);
+  trailer += ViewBytes(blocks.origins);
+  if (policy == DamagePolicy::kOmitData)
+    trailer += replica.GetStored().GetBlockTransfer().BuildSnapshotTable().Encode();
   co_return Packet<ImageHeader>{{blocks.range, blocks.checkpoint_seq, blocks.valid_at, crc},
                                 std::move(blocks.encoded),
                                 Buffer::CopyFrom(trailer)};
@@ -231,14 +234,23 @@ Response<DigestResponse> ServeDigest(Replica& replica, Packet<DigestRequest> pac
   const auto snapshot = ConsumeStruct<SnapshotSelector>(trailer).value_or(SnapshotSelector());
   CLEAT_CO_ASSIGN_OR_RETURN(const RangeDigest digest,
                             co_await StartDigest(replica, request, snapshot));
-  if (snapshot.id == 0 && snapshot.base_id == 0) replica.RecordDigest(digest.range);
+  const ReplicaHints hints = replica.GetStored().GetHints();
+  if (snapshot.id == 0 && snapshot.base_id == 0 && !hints.IsUnverified())
+    replica.RecordDigest(digest.range);
   std::string payload(
       ViewBytes(DigestDetails{digest.digest, digest.has_read_error, digest.has_recent_read_error}));
   payload += ViewBytes(replica.GetState().frozen_id);
+  payload += ViewBytes(hints.GetOrigins(digest.range));
   co_return Packet<DigestResponse>{
       .body = {digest.range},
       .payload = Buffer::CopyFrom(payload),
       .trailer = Buffer::CopyFrom(ViewArrayBytes<ByteRange>(digest.corrupt_ranges))};
+}
+
+Response<Empty> ServeMarkVerified(Replica& replica, Packet<MarkVerifiedRequest> request) {
+  CLEAT_CO_RETURN_IF_ERROR(CheckBlockRange(request.body.range));
+  replica.RecordDigest(request.body.range);
+  co_return Packet<Empty>{};
 }
 
 Response<Empty> ServeListDamage(Replica& replica, Packet<ListDamageRequest> /*request*/) {
@@ -277,12 +289,17 @@ Result<ImageBlocks> DecodeImage(const ImageHeader& header, Buffer payload,
   ImageBlocks blocks{header.range, header.checkpoint_seq, valid_at, std::move(payload)};
   if (ConsumeStruct<DamageScope>(trailer) && ConsumeStruct<uint64_t>(trailer)) {
     blocks.cut = ConsumeStruct<SnapshotCut>(trailer).value_or(SnapshotCut());
+    blocks.origins = ImageOrigins::FromBits(ConsumeStruct<uint64_t>(trailer).value_or(0));
   }
   return blocks;
 }
 
+std::string_view RemoveOrigins(std::string_view trailer) {
+  return trailer.substr(0, kOriginsOffset);
+}
+
 std::optional<SnapshotTable> DecodeSourceSnapshots(const Packet<ImageHeader>& response) {
-  constexpr size_t kOffset = sizeof(DamageScope) + sizeof(uint64_t) + sizeof(SnapshotCut);
+  constexpr size_t kOffset = kOriginsOffset + sizeof(ImageOrigins);
   if (response.trailer.size() <= kOffset) return std::nullopt;
   return SnapshotTable::Decode(response.trailer.view().substr(kOffset));
 }

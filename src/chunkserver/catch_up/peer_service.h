@@ -22,12 +22,15 @@ Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageReques
                                                DamagePolicy policy, SnapshotId frozen_id);
 Response<Empty> ServeRepair(Replica& replica, Packet<RepairRequest> request);
 Response<DigestResponse> ServeDigest(Replica& replica, Packet<DigestRequest> request);
+Response<Empty> ServeMarkVerified(Replica& replica, Packet<MarkVerifiedRequest> request);
 Response<Empty> ServeListDamage(Replica& replica, Packet<ListDamageRequest> request);
 
 // The client side of kFetch and kReadImage: validates what the source sent.
 Result<std::vector<Record>> DecodeRecords(const Packet<Empty>& response);
 Result<ImageBlocks> DecodeImage(const ImageHeader& header, Buffer payload,
                                 std::string_view trailer);
+// Returns the `trailer` of a kReadImage response without its ImageOrigins.
+std::string_view RemoveOrigins(std::string_view trailer);
 // For the response to a request for holes. A source of release 0.3.0 sends none.
 std::optional<SnapshotTable> DecodeSourceSnapshots(const Packet<ImageHeader>& response);
 // The trailer of a ReadImageRequest.

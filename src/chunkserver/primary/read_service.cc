@@ -104,16 +104,26 @@ Task<> ReadService::ReadLocalReplica(std::unique_ptr<PendingRead> read) {
     reply.SendStatus(Status(StatusCode::kOverloaded, "earlier responses are still unread"));
     co_return;
   }
-  if (upgrade_verifier_.IsVerificationNeeded()) {
-    const Status status = co_await upgrade_verifier_.VerifyRange(range, read->snapshot_id);
-    if (!status.ok()) co_return reply.SendStatus(status);
+  Result<bool> is_verified = true;
+  if (upgrade_verifier_.IsVerificationNeeded(range)) {
+    is_verified = co_await upgrade_verifier_.VerifyRange(range, read->snapshot_id);
+    if (!is_verified.ok()) co_return reply.SendStatus(is_verified.status());
   }
   Result<ReadBytes> data = co_await ReadOnce(range, work_class, read->snapshot_id);
   if (!data.ok() && read->snapshot_id != 0) {
     co_return reply.SendStatus(TranslateSnapshotError(data.status(), repairer_));
   }
-  if (!data.ok()) data = co_await RepairAndRead(range, work_class, data.status());
+  if (!data.ok()) {
+    is_verified = false;
+    data = co_await RepairAndRead(range, work_class, data.status());
+  }
   if (!data.ok()) co_return reply.SendStatus(data.status());
+  if (!*is_verified && upgrade_verifier_.IsVerificationNeeded(range)) {
+    // V6. Unless the damage remains and these bytes are its fragments, a repair has brought them.
+    is_verified = co_await upgrade_verifier_.VerifyRange(range, read->snapshot_id);
+    if (!is_verified.ok() || *is_verified)
+      co_return reply.SendStatus({StatusCode::kUnavailable, "the range has just been repaired"});
+  }
   const Instant read_time = context_.Now();
   replica_.GetVolume().waits.primary.Add(PrimaryWait::kDisk, read_time - arrival_time);
   Packet<ReadResponse>& response = read->response;
@@ -133,8 +143,16 @@ Task<> ReadService::ReadLocalReplica(std::unique_ptr<PendingRead> read) {
 }
 
 Task<> ReadService::SendChanges(std::unique_ptr<PendingRead> read, ListChangesRequest request) {
-  const auto changes = co_await replica_.GetStored().GetSnapshotReader().ListChanges(
-      request.snapshot_id, request.base_id, request.range);
+  SnapshotReader& reader = replica_.GetStored().GetSnapshotReader();
+  if (upgrade_verifier_.IsVerificationNeeded(request.range)) {
+    // V6. An outdated image may have a hole in place of data.
+    request.range = reader.ClipToDataBytes(request.range, kCopyStepBytes);
+    const auto verified =
+        co_await upgrade_verifier_.VerifyRange(request.range, request.snapshot_id);
+    if (!verified.ok()) co_return read->reply.SendStatus(verified.status());
+  }
+  const auto changes =
+      co_await reader.ListChanges(request.snapshot_id, request.base_id, request.range);
   if (!changes.ok()) {
     co_return read->reply.SendStatus(TranslateSnapshotError(changes.status(), repairer_));
   }

@@ -16,13 +16,13 @@ namespace cleat {
 class ReadService {
  public:
   ReadService(Replica& replica, const ReplicaGroup& group, const Sequencer& sequencer,
-              DamageRepairer& repairer, UpgradeVerifier upgrade_verifier)
+              DamageRepairer& repairer, UpgradeVerifier& upgrade_verifier)
       : replica_(replica),
         context_(replica.GetContext()),
         group_(group),
         sequencer_(sequencer),
         repairer_(repairer),
-        upgrade_verifier_(std::move(upgrade_verifier)),
+        upgrade_verifier_(upgrade_verifier),
         confirmer_(group) {}
 
   // The caller has checked the lease. A `snapshot_id` of zero selects the live chunk.
@@ -75,7 +75,7 @@ class ReadService {
   const ReplicaGroup& group_;
   const Sequencer& sequencer_;
   DamageRepairer& repairer_;
-  UpgradeVerifier upgrade_verifier_;
+  UpgradeVerifier& upgrade_verifier_;
   ReadConfirmer confirmer_;
   Status failure_;
   // Disk reads in progress, by the parity of the period in which they began.

@@ -27,10 +27,11 @@ ServingPrimary::ServingPrimary(Replica& replica, Epoch epoch, const ReplicaGroup
       sequencer_(*this, context_.waiting_requests, epoch, last_seq,
                  BuildFencedRequestTable(replica, min_writer_epoch)),
       members_(replica, epoch, group, sequencer_),
+      upgrade_verifier_(replica, epoch, group, sequencer_, verifier_),
       health_(context_.Now()),
       next_expiry_time_(context_.Now() + kStallTimeout),
       scrubs_(verifier_.RunScrubs()),
-      reads_(replica, group, sequencer_, damage_repairer_, {replica, members_, block_repairer_}) {
+      reads_(replica, group, sequencer_, damage_repairer_, upgrade_verifier_) {
   replica_.GetReader().PublishAll();
   UpdateCheckpointLimits();
   damage_repairer_.ScheduleRepairs();
@@ -215,8 +216,9 @@ bool ServingPrimary::IsBusy() const {
 CheckpointLimits ServingPrimary::UpdateCheckpointLimits() {
   const Seq stable_seq =
       CLEAT_MUTATION("checkpoint_past_stable") ? GetLastSeq() : sequencer_.GetStableSeq();
-  const CheckpointLimits limits{std::min(stable_seq, members_.GetCheckpointLimit()),
-                                group_.GetRetainedSeq()};
+  const CheckpointLimits limits{
+      std::min({stable_seq, members_.GetCheckpointLimit(), upgrade_verifier_.GetCheckpointLimit()}),
+      group_.GetRetainedSeq()};
   replica_.SetCheckpointLimits(limits);
   Floor complete_prefix = group_.FindCompletePrefix();
   complete_prefix.seq = std::min(complete_prefix.seq, sequencer_.GetStableSeq());

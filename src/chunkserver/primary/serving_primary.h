@@ -96,6 +96,7 @@ class ServingPrimary final : private Sequencer::Host {
   BlockRepairer block_repairer_{replica_, group_, members_};
   DamageRepairer damage_repairer_{replica_, group_, members_, block_repairer_};
   Verifier verifier_{replica_, members_, block_repairer_};
+  UpgradeVerifier upgrade_verifier_;
   PrimaryHealth health_;
   const Instant start_time_ = context_.Now();
   WaitTimes<PrimaryWait>& waits_ = replica_.GetVolume().waits.primary;

@@ -165,7 +165,8 @@ Task<Result<RangeSet>> BlockRepairer::CopyWrittenBlocks(size_t source, size_t ta
     CLEAT_CO_ASSIGN_OR_RETURN(
         const Packet<ImageHeader> image,
         co_await members_.CopyBlocks(source, target,
-                                     {.range = range, .max_read_bytes = kRepairStepBytes}));
+                                     {.range = range, .max_read_bytes = kRepairStepBytes}, nullptr,
+                                     /*has_won_vote=*/true));
     for (const ByteRange copied : ListExportedRanges(image.payload.view())) unwritten.Erase(copied);
     range = ByteRange::FromBounds(image.body.range.end(), range.end());
   }

@@ -49,6 +49,13 @@ Task<Semaphore::Permit> MemberAccess::HoldCheckpoints(SnapshotSelector snapshot)
       this, [this, lock = std::move(lock)](void*) { checkpoint_limit_ = UINT64_MAX; });
 }
 
+Task<Semaphore::Permit> MemberAccess::HoldCheckpointsOutsideScrub(SnapshotId snapshot_id) {
+  // ServeDigest records no progress for a base without a snapshot.
+  Semaphore::Permit hold = co_await HoldCheckpoints({snapshot_id, SnapshotId{snapshot_id == 0}});
+  LowerCheckpointLimitToStableSeq();
+  co_return hold;
+}
+
 std::vector<SnapshotSelector> MemberAccess::ListSnapshots() const {
   std::vector<SnapshotSelector> snapshots;
   for (SnapshotId base_id = 0;
@@ -84,6 +91,10 @@ Task<Result<std::vector<ByteRange>>> MemberAccess::ListDamage(size_t index) {
   co_return ranges;
 }
 
+Task<Status> MemberAccess::MarkVerified(size_t index, ByteRange range) {
+  co_return (co_await Call(index, kMarkVerified, ServeMarkVerified, {{{}, range}})).status();
+}
+
 Task<Result<RangeDigest>> MemberAccess::ComputeDigest(size_t index, ByteRange range,
                                                       uint64_t max_read_bytes) {
   CLEAT_CO_ASSIGN_OR_RETURN(const Packet<DigestResponse> response,
@@ -99,6 +110,7 @@ Task<Result<RangeDigest>> MemberAccess::ComputeDigest(size_t index, ByteRange ra
                      .digest = details->digest,
                      .has_read_error = details->has_read_error != 0,
                      .has_recent_read_error = details->has_recent_read_error != 0};
+  digest.origins = ImageOrigins::FromBits(ConsumeStruct<uint64_t>(payload).value_or(0));
   std::string_view damage = response.trailer.view();
   while (const auto damaged = ConsumeStruct<ByteRange>(damage)) {
     digest.corrupt_ranges.push_back(damaged->Intersect(range));
@@ -112,7 +124,8 @@ Task<Result<RangeDigest>> MemberAccess::ComputeDigest(size_t index, ByteRange ra
 
 Task<Result<Packet<ImageHeader>>> MemberAccess::CopyBlocks(size_t source, size_t target,
                                                            ReadImageRequest request,
-                                                           const RangeSet* selection) {
+                                                           const RangeSet* selection,
+                                                           bool has_won_vote) {
   request.min_checkpoint_seq = checkpoint_limit_;
   const SnapshotId frozen_id = IsSnapshotSelected() ? snapshot_.id - 1 : frozen_ids_[target];
   CLEAT_CO_ASSIGN_OR_RETURN(
@@ -129,8 +142,9 @@ Task<Result<Packet<ImageHeader>>> MemberAccess::CopyBlocks(size_t source, size_t
     image.payload = std::move(blocks.encoded);
     image.body.payload_crc = ComputeCrc32c(image.payload.view());
   }
-  const Buffer trailer =
-      Buffer::CopyFrom(std::string(ViewBytes(snapshot_.id)).append(image.trailer.view()));
+  const std::string_view details =
+      has_won_vote ? RemoveOrigins(image.trailer.view()) : image.trailer.view();
+  const Buffer trailer = Buffer::CopyFrom(std::string(ViewBytes(snapshot_.id)).append(details));
   CLEAT_CO_RETURN_IF_ERROR(
       co_await Call(target, kRepair, ServeRepair, {{{}, image.body}, image.payload, trailer}));
   co_return image;

@@ -22,13 +22,20 @@ class MemberAccess {
   // Serializes steps, and holds checkpoints at the present last seq. With a `snapshot`, the step
   // accesses that instead of the present contents.
   Task<Semaphore::Permit> HoldCheckpoints(SnapshotSelector snapshot = {});
+  // As above, at the stable seq, for digests of all blocks that are no progress of a scrub.
+  Task<Semaphore::Permit> HoldCheckpointsOutsideScrub(SnapshotId snapshot_id);
   // Returns one snapshot for each layer, oldest first, with the previous one as its base.
   std::vector<SnapshotSelector> ListSnapshots() const;
   // Whether the snapshot or its base has been deleted.
   bool IsDeleted(SnapshotSelector snapshot) const;
+  SnapshotId GetLatestSnapshotId() const {
+    return sequencer_.GetCommittedSnapshots().GetLatestId();
+  }
   bool IsAvailable(size_t index) const;
   std::string DescribeReplica(size_t index) const;
   Task<Result<std::vector<ByteRange>>> ListDamage(size_t index);
+  // V6. All replicas are equal in `range`.
+  Task<Status> MarkVerified(size_t index, ByteRange range);
 
   // The remaining methods require the permit of HoldCheckpoints.
   void LowerCheckpointLimitToStableSeq() {
@@ -39,10 +46,12 @@ class MemberAccess {
   void DeselectBase() { snapshot_.base_id = 0; }
   Task<Result<RangeDigest>> ComputeDigest(size_t index, ByteRange range, uint64_t max_read_bytes);
   // Copies the beginning of `request.range`, and returns what the target has written. With a
-  // `selection`, it writes only those ranges. The step has computed a digest of the target.
+  // `selection`, it writes only those ranges. The step has computed a digest of the target. Unless
+  // the blocks have won a vote, the target takes their ImageOrigins.
   Task<Result<Packet<ImageHeader>>> CopyBlocks(size_t source, size_t target,
                                                ReadImageRequest request,
-                                               const RangeSet* selection = nullptr);
+                                               const RangeSet* selection = nullptr,
+                                               bool has_won_vote = false);
 
  private:
   // Runs a peer method on the replica with `index`, local or remote.

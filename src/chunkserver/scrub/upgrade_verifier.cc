@@ -1,67 +1,108 @@
 #include "chunkserver/scrub/upgrade_verifier.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/blocks.h"
+#include "base/tuning.h"
 
 namespace cleat {
 
-bool UpgradeVerifier::IsVerificationNeeded() {
-  // The scrub's last digest clears the mark, and a repair may follow in the same step.
-  if (is_needed_) is_needed_ = IsMarked() || members_.GetCheckpointLimit() != UINT64_MAX;
-  return is_needed_;
+Task<Result<bool>> UpgradeVerifier::VerifyRange(ByteRange range, SnapshotId snapshot_id) {
+  const SnapshotReader& reader = replica_.GetStored().GetSnapshotReader();
+  bool is_complete = true;
+  for (ByteRange rest = WidenToBlocks(range); !rest.empty();) {
+    const ByteRange part = reader.ClipToDataBytes(rest, kCopyStepBytes);
+    rest = ByteRange::FromBounds(part.end(), rest.end());
+    if (!IsVerificationNeeded(part)) continue;
+    const ByteRange spans =
+        EncloseRanges(GetTableRepairRange(part.offset), GetTableRepairRange(part.end() - 1));
+    if (snapshot_id == 0 && co_await VerifySpans(spans)) continue;
+    CLEAT_CO_ASSIGN_OR_RETURN(const bool is_part_complete,
+                              co_await VerifyBlocks(part, snapshot_id));
+    is_complete &= is_part_complete;
+  }
+  co_return is_complete;
 }
 
-Task<Status> UpgradeVerifier::VerifyRange(ByteRange range, SnapshotId snapshot_id) {
-  range = WidenToBlocks(range);
-  for (ByteRange span = GetTableRepairRange(range.offset); span.Overlaps(range);
-       span = GetTableRepairRange(span.end())) {
-    if (snapshot_id == 0) {
-      if (verified_spans_.Contains(span)) continue;
-      if (const Result<bool> is_equal = co_await CompareWithPeers(span, 0);
-          is_equal.ok() && *is_equal) {
-        verified_spans_.Insert(span);
-        continue;
-      }
-    }
-    const Result<bool> is_equal = co_await CompareWithPeers(span.Intersect(range), snapshot_id);
-    if (!is_equal.ok()) co_return Status(StatusCode::kUnavailable, "{}", is_equal.status());
-  }
-  co_return Status();
+Task<bool> UpgradeVerifier::VerifySpans(ByteRange spans) {
+  // The repair of new damage may bring a peer's outdated block.
+  const uint64_t discovery_count = replica_.GetState().damage_discovery_count;
+  if (std::exchange(discovery_count_, discovery_count) != discovery_count) verified_spans_ = {};
+  if (verified_spans_.Contains(spans)) co_return true;
+  const Semaphore::Permit hold = co_await members_.HoldCheckpointsOutsideScrub(0);
+  if (verified_spans_.Contains(spans)) co_return true;
+  if (co_await CollectDigests(spans) || discovery_count_ != discovery_count) co_return false;
+  verified_spans_.Insert(spans);
+  co_return true;
 }
 
-Task<Result<bool>> UpgradeVerifier::CompareWithPeers(ByteRange range, SnapshotId snapshot_id) {
-  // A base without a snapshot keeps the digests from counting as the progress of a scrub.
-  const Semaphore::Permit hold =
-      co_await members_.HoldCheckpoints({snapshot_id, SnapshotId{snapshot_id == 0}});
-  if (snapshot_id == 0 && verified_spans_.Contains(range)) co_return true;
-  const uint64_t max_read_bytes = 2 * GetTableRepairRange(0).length;
-  CLEAT_CO_ASSIGN_OR_RETURN(const RangeDigest own,
-                            co_await members_.ComputeDigest(0, range, max_read_bytes));
-  if (own.range != range) co_return Status(StatusCode::kUnavailable, "the digest has ended early");
-  if (!own.corrupt_ranges.empty()) co_return false;
-  std::vector<uint64_t> other_digests;
-  bool has_damaged_peer = false;
-  for (size_t index = 1; index < kReplicaCount; ++index) {
-    const Result<RangeDigest> peer = co_await members_.ComputeDigest(index, range, max_read_bytes);
-    if (!peer.ok() || peer->range != range) continue;
-    if (!peer->corrupt_ranges.empty()) {
-      has_damaged_peer = true;
-    } else if (peer->digest == own.digest) {
-      co_return true;
-    } else {
-      other_digests.push_back(peer->digest);
+Task<Result<bool>> UpgradeVerifier::VerifyBlocks(ByteRange range, SnapshotId snapshot_id) {
+  Semaphore::Permit hold = co_await members_.HoldCheckpointsOutsideScrub(snapshot_id);
+  const std::optional<Answers> answers = co_await CollectDigests(range);
+  hold.reset();
+  if (!answers) co_return true;
+  Digests digests;
+  Status failure;
+  bool needs_bisection = false;
+  bool has_difference = false;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    const Result<RangeDigest>& answer = *(*answers)[index];
+    if (!answer.ok()) {
+      failure = {StatusCode::kUnavailable, "{}", answer.status()};
+      if (index == 0) co_return failure;
+      continue;
     }
+    digests[index] = *answer;
+    const bool is_comparable = answer->range == range && !answer->IsDamaged();
+    has_difference |= is_comparable && answer->digest != digests[0].digest;
+    needs_bisection |= !is_comparable || has_difference;
   }
-  if (other_digests.empty() && has_damaged_peer) co_return false;
-  if (other_digests.size() == 2 && other_digests[0] == other_digests[1] && snapshot_id == 0) {
-    spdlog::error("the upgraded image of chunk {} differs from both others in bytes {} to {}",
-                  replica_.GetChunk(), range.offset, range.end());
-    CLEAT_CO_RETURN_IF_ERROR(co_await blocks_.RepairDifference(0, range));
+  if (needs_bisection && range.length > kBlockBytes) {
+    bool is_complete = true;
+    for (const ByteRange half : BisectBlocks(range)) {
+      CLEAT_CO_ASSIGN_OR_RETURN(const bool is_half_complete,
+                                co_await VerifyBlocks(half, snapshot_id));
+      is_complete &= is_half_complete;
+    }
+    co_return is_complete;
   }
-  co_return Status(StatusCode::kUnavailable,
-                   "no other replica confirms bytes {} to {} of the upgraded image of chunk {}",
-                   range.offset, range.end(), replica_.GetChunk());
+  if (digests[0].IsDamaged()) co_return false;
+  CLEAT_CO_RETURN_IF_ERROR(failure);
+  if (!has_difference) co_return true;  // No member has evidence against the block.
+  // This repairs an outlier, or else reports the chunk as damaged.
+  std::ignore = co_await verifier_.VerifyStep(range.offset, kScrubStepBytes);
+  const bool may_be_repaired =
+      FindOutlier(digests) || std::ranges::any_of(digests, &RangeDigest::IsDamaged);
+  co_return Status(may_be_repaired ? StatusCode::kUnavailable : StatusCode::kCorruptData,
+                   "the replicas of chunk {} differ at offset {}, which an earlier release wrote",
+                   replica_.GetChunk(), range.offset);
+}
+
+Task<std::optional<UpgradeVerifier::Answers>> UpgradeVerifier::CollectDigests(ByteRange range) {
+  const auto answers = std::make_shared<Answers>();
+  const auto matches_local = [&](size_t index, auto predicate) {
+    const auto& [local, peer] = std::tie(answers->front(), (*answers)[index]);
+    return local && peer && local->ok() && peer->ok() && (*local)->range == range &&
+           predicate(**local, **peer);
+  };
+  while (!matches_local(1, ConfirmEachOther) && !matches_local(2, ConfirmEachOther) &&
+         !(matches_local(1, AreEqual) && matches_local(2, AreEqual))) {
+    if (std::ranges::all_of(*answers, [](const auto& answer) { return answer.has_value(); }))
+      co_return *answers;
+    const Task<> answered = answered_.Wait();
+    for (size_t index = 0; index < kReplicaCount; ++index) {
+      if (!(*answers)[index] && !is_busy_[index])
+        requests_.Add(RequestDigest(index, range, answers));
+    }
+    co_await answered;
+  }
+  co_return std::nullopt;
+}
+
+Task<> UpgradeVerifier::RequestDigest(size_t index, ByteRange range,
+                                      std::shared_ptr<Answers> answers) {
+  is_busy_[index] = true;
+  (*answers)[index] = co_await members_.ComputeDigest(index, range, 2 * kCopyStepBytes);
+  is_busy_[index] = false;
+  answered_.NotifyAll();
 }
 
 }  // namespace cleat

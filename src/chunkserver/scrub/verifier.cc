@@ -11,31 +11,79 @@
 namespace cleat {
 namespace {
 
-// Returns the replica that differs from the other two, if exactly one does.
-std::optional<size_t> FindOutlier(std::span<const uint64_t, kReplicaCount> digests) {
+bool HasIntactDifference(const Digests& digests) {
   for (size_t index = 0; index < kReplicaCount; ++index) {
-    const uint64_t next = digests[(index + 1) % kReplicaCount];
-    if (digests[index] != next && next == digests[(index + 2) % kReplicaCount]) return index;
+    const RangeDigest& next = digests[(index + 1) % kReplicaCount];
+    if (!digests[index].IsDamaged() && !next.IsDamaged() && !AreEqual(digests[index], next))
+      return true;
   }
-  return std::nullopt;
+  return false;
 }
 
 }  // namespace
 
+std::array<ByteRange, 2> BisectBlocks(ByteRange range) {
+  const uint64_t middle = range.offset + AlignUp(range.length / 2, kBlockBytes);
+  return {ByteRange::FromBounds(range.offset, middle), ByteRange::FromBounds(middle, range.end())};
+}
+
+bool AreEqual(const RangeDigest& first, const RangeDigest& second) {
+  return !first.IsDamaged() && !second.IsDamaged() && first.range == second.range &&
+         first.digest == second.digest;
+}
+
+bool ConfirmEachOther(const RangeDigest& first, const RangeDigest& second) {
+  return AreEqual(first, second) && first.origins.IsIndependentOf(second.origins);
+}
+
+std::optional<size_t> FindOutlier(const Digests& digests) {
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    const RangeDigest& next = digests[(index + 1) % kReplicaCount];
+    if (!AreEqual(digests[index], next) &&
+        ConfirmEachOther(next, digests[(index + 2) % kReplicaCount]))
+      return index;
+  }
+  return std::nullopt;
+}
+
 Task<Result<Verifier::Step>> Verifier::VerifyStep(uint64_t offset, uint64_t max_read_bytes) {
+  const SnapshotReader& reader = replica_.GetStored().GetSnapshotReader();
+  const SnapshotId last_listed_id = reader.GetLastListedId();
   ByteRange range = ByteRange::FromBounds(offset, kChunkBytes);
-  std::vector<SnapshotSelector> snapshots = members_.ListSnapshots();
-  if (snapshots.empty()) co_return co_await CompareRange({}, range, max_read_bytes);
-  range = replica_.GetStored().GetSnapshotReader().ClipToDataBytes(range, max_read_bytes);
+  Step step;
+  if (std::vector<SnapshotSelector> snapshots = members_.ListSnapshots(); snapshots.empty()) {
+    CLEAT_CO_ASSIGN_OR_RETURN(step, co_await CompareRange({}, range, max_read_bytes));
+  } else {
+    range = reader.ClipToDataBytes(range, max_read_bytes);
+    CLEAT_CO_ASSIGN_OR_RETURN(step, co_await CompareLayers(snapshots, range, max_read_bytes));
+  }
+  // V6. A snapshot that was not listed may keep an outdated block that is overwritten by now.
+  if (step.may_have_difference || last_listed_id < members_.GetLatestSnapshotId()) co_return step;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    if (!step.unverified_members[index]) continue;
+    // After a failure, that replica's next scrub resumes here.
+    std::ignore =
+        co_await members_.MarkVerified(index, ByteRange::FromBounds(offset, step.next_offset));
+  }
+  co_return step;
+}
+
+Task<Result<Verifier::Step>> Verifier::CompareLayers(std::vector<SnapshotSelector> snapshots,
+                                                     ByteRange range, uint64_t max_read_bytes) {
   snapshots.emplace_back();  // The present contents are last, as their digest records the progress.
   Step step{.next_offset = range.end()};
   for (const SnapshotSelector snapshot : snapshots) {
     for (ByteRange rest = range; !rest.empty();) {
       const Result<Step> part = co_await CompareRange(snapshot, rest, max_read_bytes);
-      if (members_.IsDeleted(snapshot)) break;
+      if (members_.IsDeleted(snapshot)) {
+        step.may_have_difference = true;  // Later digests cover only the changes since it.
+        break;
+      }
       CLEAT_CO_RETURN_IF_ERROR(part);
       std::ranges::copy(part->findings, std::back_inserter(step.findings));
       step.read_bytes += part->read_bytes;
+      step.may_have_difference |= part->may_have_difference;
+      step.unverified_members |= part->unverified_members;
       rest = ByteRange::FromBounds(part->next_offset, rest.end());
     }
   }
@@ -45,35 +93,70 @@ Task<Result<Verifier::Step>> Verifier::VerifyStep(uint64_t offset, uint64_t max_
 Task<Result<Verifier::Step>> Verifier::CompareRange(SnapshotSelector snapshot, ByteRange range,
                                                     uint64_t max_read_bytes) {
   const Semaphore::Permit permit = co_await replica_.GetContext().verify_steps.Acquire();
-  const Semaphore::Permit hold = co_await members_.HoldCheckpoints(snapshot);
+  Semaphore::Permit hold = co_await members_.HoldCheckpoints(snapshot);
+  // A write that reads do not see yet could hide an outdated block.
+  if (replica_.GetStored().GetHints().IsUnverified()) members_.LowerCheckpointLimitToStableSeq();
   CLEAT_CO_ASSIGN_OR_RETURN(const Digests digests, co_await ComputeDigests(range, max_read_bytes));
   range = digests[0].range;
   // A snapshot's digest is zero if nothing has changed.
   const bool is_unchanged = snapshot.id != 0 && digests[0].digest == 0;
   Step step{.next_offset = range.end(), .read_bytes = is_unchanged ? kBlockBytes : max_read_bytes};
-  step.findings = co_await RepairDamage(digests);
-  if (step.findings.empty()) {
-    std::array<uint64_t, kReplicaCount> values{};
-    std::ranges::transform(digests, values.begin(), &RangeDigest::digest);
-    bool is_unrepaired = std::ranges::count(values, values[0]) != kReplicaCount;
-    if (is_unrepaired) {
-      // Valid checksums over different contents: a disk has lost or misdirected a write.
-      CLEAT_COVER("replicas_differ");
-      if (const std::optional<size_t> outlier = FindOutlier(values); outlier && snapshot.id == 0) {
-        is_unrepaired = !(co_await blocks_.RepairDifference(*outlier, range)).ok();
-      }
-      const uint64_t offset = replica_.GetChunk().index * kChunkBytes + range.offset;
-      step.findings.push_back(fmt::format("the replicas differ in bytes {} to {}; {}", offset,
-                                          offset + range.length,
-                                          is_unrepaired ? "the repair failed" : kRepairedFinding));
-    }
-    RecordDifference(snapshot.id, range, is_unrepaired);
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    step.unverified_members[index] = !digests[index].origins.IsEmpty();
   }
+  step.findings = co_await RepairDamage(digests);
+  hold.reset();
+  const bool has_damage = !step.findings.empty();
+  Difference difference = Difference::kNone;
+  if (has_damage ? step.unverified_members.any() : HasIntactDifference(digests)) {
+    CLEAT_CO_ASSIGN_OR_RETURN(difference, co_await RepairDifferences(snapshot.id, range));
+  }
+  step.may_have_difference = difference == Difference::kUnrepaired;
+  if (difference != Difference::kNone) {
+    // Valid checksums over different contents: a disk has lost or misdirected a write.
+    CLEAT_COVER("replicas_differ");
+    const uint64_t offset = replica_.GetChunk().index * kChunkBytes + range.offset;
+    step.findings.push_back(
+        fmt::format("the replicas differ in bytes {} to {}; {}", offset, offset + range.length,
+                    step.may_have_difference ? "the repair failed" : kRepairedFinding));
+  }
+  if (!has_damage || step.may_have_difference)
+    RecordDifference(snapshot.id, range, step.may_have_difference);
   for (std::string& finding : step.findings) {
     if (snapshot.id != 0) finding.insert(0, MakeSnapshotFindingPrefix(snapshot.id));
     spdlog::error("chunk {}: {}", replica_.GetChunk(), finding);
   }
   co_return step;
+}
+
+Task<Result<Verifier::Difference>> Verifier::RepairDifferences(SnapshotId snapshot_id,
+                                                               ByteRange range) {
+  Difference difference = Difference::kNone;
+  for (std::vector<ByteRange> pending{range}; !pending.empty();) {
+    const ByteRange rest = pending.back();
+    pending.pop_back();
+    const Semaphore::Permit hold = co_await members_.HoldCheckpointsOutsideScrub(snapshot_id);
+    CLEAT_CO_ASSIGN_OR_RETURN(Digests digests, co_await ComputeDigests(rest, kCopyStepBytes));
+    range = digests[0].range;
+    if (range != rest) pending.push_back(ByteRange::FromBounds(range.end(), rest.end()));
+    const bool has_damage = std::ranges::any_of(digests, &RangeDigest::IsDamaged);
+    if (const std::optional<size_t> outlier = FindOutlier(digests); outlier && !has_damage) {
+      difference = std::max(difference, Difference::kRepaired);
+      if ((co_await blocks_.RepairDifference(*outlier, range)).ok()) {
+        CLEAT_CO_ASSIGN_OR_RETURN(digests, co_await ComputeDigests(range, 2 * kCopyStepBytes));
+        if (digests[0].range != range)
+          pending.push_back(ByteRange::FromBounds(digests[0].range.end(), range.end()));
+      }
+    } else if (range.length > kBlockBytes && (has_damage || !(AreEqual(digests[0], digests[1]) ||
+                                                              AreEqual(digests[1], digests[2]) ||
+                                                              AreEqual(digests[2], digests[0])))) {
+      // Each replica may be the outlier in another block.
+      std::ranges::reverse_copy(BisectBlocks(range), std::back_inserter(pending));
+      continue;
+    }
+    if (HasIntactDifference(digests)) difference = Difference::kUnrepaired;
+  }
+  co_return difference;
 }
 
 Task<std::vector<std::string>> Verifier::RepairDamage(const Digests& digests) {
@@ -143,7 +226,7 @@ Task<Status> Verifier::ScrubOnce(uint64_t& offset) {
   co_return Status();
 }
 
-Task<Result<Verifier::Digests>> Verifier::ComputeDigests(ByteRange range, uint64_t max_read_bytes) {
+Task<Result<Digests>> Verifier::ComputeDigests(ByteRange range, uint64_t max_read_bytes) {
   // Replicas allocate space differently, so their steps may end at different offsets.
   while (true) {
     std::array<Task<Result<RangeDigest>>, kReplicaCount> calls;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <optional>
 #include <string>
 #include <vector>
@@ -8,6 +9,17 @@
 #include "chunkserver/scrub/block_repairer.h"
 
 namespace cleat {
+
+using Digests = std::array<RangeDigest, kReplicaCount>;  // By the index of MemberAccess.
+
+// `range` has at least two blocks.
+std::array<ByteRange, 2> BisectBlocks(ByteRange range);
+// A damaged digest equals none.
+bool AreEqual(const RangeDigest& first, const RangeDigest& second);
+// V6. Whether the two are equal, and cannot both stem from one outdated image.
+bool ConfirmEachOther(const RangeDigest& first, const RangeDigest& second);
+// Returns the replica that differs from the other two, if those confirm each other.
+std::optional<size_t> FindOutlier(const Digests& digests);
 
 // Compares a serving primary's three replicas, and repairs one from another. To compare them while
 // writes continue, each digests its contents as of one seq, and checkpoints wait at that seq.
@@ -18,7 +30,9 @@ class Verifier {
     // For an operator: each range in which the replicas were not identical, at its offset in the
     // volume, and the result of its repair.
     std::vector<std::string> findings;
-    uint64_t read_bytes = 0;  // An estimate, for each replica.
+    uint64_t read_bytes = 0;           // An estimate, for each replica.
+    bool may_have_difference = false;  // Between intact blocks, after all repairs.
+    std::bitset<kReplicaCount> unverified_members;
   };
 
   Verifier(Replica& replica, MemberAccess& members, BlockRepairer& blocks)
@@ -32,11 +46,15 @@ class Verifier {
   Task<> RunScrubs();
 
  private:
-  using Digests = std::array<RangeDigest, kReplicaCount>;  // By the index of MemberAccess.
+  enum class Difference : uint8_t { kNone, kRepaired, kUnrepaired };
 
+  Task<Result<Step>> CompareLayers(std::vector<SnapshotSelector> snapshots, ByteRange range,
+                                   uint64_t max_read_bytes);
   // Compares the start of `range`.
   Task<Result<Step>> CompareRange(SnapshotSelector snapshot, ByteRange range,
                                   uint64_t max_read_bytes);
+  // Repairs each part of `range` that has an outlier. Returns the worst outcome of any block.
+  Task<Result<Difference>> RepairDifferences(SnapshotId snapshot_id, ByteRange range);
   // Repairs the corrupt ranges of `digests`, and returns the findings.
   Task<std::vector<std::string>> RepairDamage(const Digests& digests);
   Task<Result<Digests>> ComputeDigests(ByteRange range, uint64_t max_read_bytes);

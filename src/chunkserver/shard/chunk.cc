@@ -105,6 +105,11 @@ void Chunk::HandleListDamage(Packet<ListDamageRequest> request, Responder respon
   ServeInEpoch(epoch, std::move(request), std::move(responder), ServeListDamage);
 }
 
+void Chunk::HandleMarkVerified(Packet<MarkVerifiedRequest> request, Responder responder) {
+  const Epoch epoch = request.body.address.epoch;
+  ServeInEpoch(epoch, std::move(request), std::move(responder), ServeMarkVerified);
+}
+
 void Chunk::StopLowerEpochs() {
   follower_.reset();
   peer_requests_.CancelAll();

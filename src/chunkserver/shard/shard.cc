@@ -330,6 +330,7 @@ class Shard final : public ShardControl {
     RouteToReplica(kRepair, &Chunk::HandleRepair);
     RouteToReplica(kDigest, &Chunk::HandleDigest);
     RouteToReplica(kListDamage, &Chunk::HandleListDamage);
+    RouteToReplica(kMarkVerified, &Chunk::HandleMarkVerified);
   }
 
   void RouteAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage>&& message) {

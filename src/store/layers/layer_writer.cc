@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "base/blocks.h"
 #include "base/test_hooks.h"
 #include "store/damage_tracker.h"
 #include "store/replica/metadata_writer.h"
@@ -203,14 +204,16 @@ Task<Status> LayerWriter::RepairSnapshot(SnapshotId id, ImageBlocks blocks) {
   for (const ImportedRun& run : runs) {
     if (run.is_damaged) continue;
     for (uint64_t offset = run.range.offset; offset < run.range.end(); offset += kBlockBytes) {
+      if (!image.IsSpanMapped(offset)) continue;  // A shared layer cannot map another span.
       const ByteRange block{offset, kBlockBytes};
-      if (!damage_.GetRanges().Contains(block)) continue;
+      const Buffer data =
+          run.has_data ? run.data.Slice(offset - run.range.offset, kBlockBytes) : Buffer();
       CLEAT_CO_ASSIGN_OR_RETURN(const VerifiedBytes local, co_await view.Read(block));
-      if (local.corrupt_ranges.empty()) continue;
+      const std::string_view bytes = local.bytes.view();
+      if (local.corrupt_ranges.empty() && (run.has_data ? bytes == data.view() : IsAllZeros(bytes)))
+        continue;
       const Image* owner = co_await image.FindBlockOwner(offset);
-      repairs[owner->GetNumber()].push_back(
-          {{block, run.seq, run.has_data},
-           run.has_data ? run.data.Slice(offset - run.range.offset, kBlockBytes) : Buffer()});
+      repairs[owner->GetNumber()].push_back({{block, run.seq, run.has_data}, data});
     }
   }
   for (const auto& [number, damaged_blocks] : repairs) {

@@ -24,7 +24,8 @@ class LayerWriter {
   // Marks the layers whose snapshots are all deleted in `snapshots`, which reflects only stable
   // records. Returns whether there was any. The caller saves the metadata.
   bool MarkDeletedLayers(const SnapshotTable& snapshots);
-  // Y5. Replaces those blocks of snapshot `id` that are damaged, each in the layer that owns it.
+  // Y5. Replaces those blocks of snapshot `id` that are damaged or differ, each in the layer that
+  // owns it.
   Task<Status> RepairSnapshot(SnapshotId id, ImageBlocks blocks);
 
   // ---- These require the image's lock, and the caller saves the metadata.

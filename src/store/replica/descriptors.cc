@@ -204,7 +204,7 @@ std::optional<Descriptor> DecodeMetadata(std::string_view bytes) {
   }
   // Before log version 4, known damage was only in memory. An overdue scrub finds it again.
   if ((header->flags & kHasImageFields) == 0 && !metadata.image.mapped_pages.empty()) {
-    metadata.hints.scrub_time = 1;
+    metadata.hints.scrub_time = kOverdueScrubTime;
   }
   auto table = DecodeRequestTable(bytes.substr(0, header->request_table_bytes), header->flags);
   if (!table) return std::nullopt;

@@ -64,9 +64,9 @@ void LocalReplica::FinishRecovery(absl::btree_set<std::string>& files) {
   }
   image_.RebuildApplying();
   if (image_.GetApplying()) CLEAT_COVER("store_recovered_interrupted_checkpoint");
-  if (ReplicaMetadata& next = metadata_.GetNext(); next.image.has_version1_pages) {
-    next.hints.scrub_time = kUnverifiedScrubTime;  // The upgrade saves it.
-    next.hints.scrub_offset = 0;
+  if (ReplicaMetadata& next = metadata_.GetNext();
+      next.image.has_version1_pages || next.hints.scrub_time == kOverdueScrubTime) {
+    next.hints.AddOrigins(ImageOrigins(next.replica_id), 0);  // The upgrade saves it.
   }
   damage_.RecoverDamage();
   RefreshState();
@@ -82,14 +82,13 @@ Task<Status> LocalReplica::RecoverImages() {
   co_return Status();
 }
 
-Task<> LocalReplica::CheckImageFile() {
+Task<> LocalReplica::CheckImageFile(size_t call_count) {
   if (state_.is_damaged) co_return spiller_.ScheduleSpill();
   merger_.ScheduleMerge();  // The other replicas that shared its layers may have been deleted.
   // Successive calls rotate through the layers.
-  constexpr size_t kMaxCheckedImages = 16;
   const std::vector<std::shared_ptr<Image>>& images = image_.GetStack().GetImages();
   std::vector<std::shared_ptr<Image>> checked_images(1, images.back());
-  while (checked_images.size() < std::min(images.size(), kMaxCheckedImages)) {
+  while ((checked_images.size() - 1) * call_count < images.size() - 1) {
     checked_images.push_back(images[++file_check_count_ % (images.size() - 1)]);
   }
   for (const std::shared_ptr<Image>& image : checked_images) {

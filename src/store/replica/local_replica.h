@@ -70,8 +70,8 @@ class LocalReplica final : public StoredReplica, public ReplicaOwner {
   Task<Result<CloneBase>> LockCloneBase(SnapshotId id);
   Task<Status> SetIdentity(ReplicaId replica_id, Epoch sealed_epoch);
   Task<Status> Delete() { return Detach(LogDeletion()); }
-  // Sets DamageState::is_damaged if Image::CheckFile fails.
-  Task<> CheckImageFile();
+  // Sets DamageState::is_damaged if Image::CheckFile fails. `call_count` calls cover all layers.
+  Task<> CheckImageFile(size_t call_count);
   Task<Status> ScrubFiles() override { return Detach(RunFileScrub()); }
   void SpillIfStalled() { spiller_.SpillIfStalled(); }
 

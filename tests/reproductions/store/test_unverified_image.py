@@ -4,21 +4,23 @@ import ctypes
 import struct
 import time
 
-from testbed.client import Queue, Volume, make_page
+import pytest
+
+from testbed.client import Queue, Volume, make_page, write_and_close, write_pages
 from testbed.cluster import CHUNKSERVERS
 from testbed.fixtures import load_fixture
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.store_files import (TABLE_SIZE, compute_crc32c, find_image, read_file_range,
                                  write_file_range)
-from testbed.timing import measure_call
-from testbed.units import BLOCK_SIZE, MIB
+from testbed.timing import measure_call, poll_until
+from testbed.units import BLOCK_SIZE, GIB, MIB
 
 WRITTEN_OFFSETS = [*range(2 * MIB, 32 * MIB, 2 * MIB), *range(0, 20 * 128 * MIB, 128 * MIB)]
 
 
-def load_old_cluster():
+def load_old_cluster(scrub_rate="1MiB"):
     """The low scrub rate stands for a disk with many chunks."""
-    return load_fixture("checkpointed-pages", "--log-size", "16MiB", "--scrub-rate", "1MiB")
+    return load_fixture("checkpointed-pages", "--log-size", "16MiB", "--scrub-rate", scrub_rate)
 
 
 def start_upgraded_nodes(cluster):
@@ -94,3 +96,93 @@ def test_slow_backup_delays_reads_of_upgraded_image():
         time.sleep(2)
         cluster.wait_until_healthy()
     check_outcome(max(durations_s) < 2, f"expected the reads within 2 s; they took {durations_s}")
+
+
+def forge_one_block_on_each_member(cluster):
+    for name, offset in zip(CHUNKSERVERS, WRITTEN_OFFSETS[-3:]):
+        forge_first_block(find_image(cluster, name), offset, make_page("older")[:BLOCK_SIZE])
+
+
+def read_labels(offsets, volume_name="db"):
+    """Return the label of each block, or the status of its read."""
+    reader = Volume(volume_name, timeout_s=30)
+    labels = {make_page(label)[:BLOCK_SIZE]: label for label in ("old", "older")}
+    reads = [reader.read_range(offset, BLOCK_SIZE) for offset in offsets]
+    return [labels[data] if status == "ok" else status for status, data in reads]
+
+
+def test_snapshot_of_replaced_image_serves_stale_data():
+    """K911: each member has another outdated block. Trigger: a snapshot keeps them, they are
+    overwritten, and `volume verify` precedes the snapshot's reads. Control: none is outdated."""
+    cluster = load_old_cluster("4KiB")
+    offsets = WRITTEN_OFFSETS[-3:]
+    if not IS_CONTROL:
+        forge_one_block_on_each_member(cluster)
+    start_upgraded_nodes(cluster)
+    cluster.run("snapshot", "create", "db", "monday")
+    write_and_close(dict.fromkeys(offsets, "new"))
+    log_step(cluster.try_verify())
+    labels = read_labels(offsets, "db@monday")
+    check_outcome(labels == ["old"] * 3, f"expected no outdated block; got {labels}")
+    cluster.verify_volume()
+
+
+@pytest.mark.parametrize("variant", ["rebuilt", "lagging"])
+def test_copy_of_replaced_image_outvotes_intact_member(variant):
+    """K292: each member has another outdated block, and the last one stops after the upgrade.
+    It then copies blocks from the primary, and `volume verify` runs. The lagging one copies the
+    outdated block because the next one was written. Control: no block is outdated."""
+    cluster = load_old_cluster("4KiB")
+    offsets = WRITTEN_OFFSETS[-3:]
+    if not IS_CONTROL:
+        forge_one_block_on_each_member(cluster)
+    *sources, receiver = CHUNKSERVERS
+    start_upgraded_nodes(cluster)
+    cluster.stop_node(receiver)
+    writer = Volume(is_writer=True, timeout_s=60)
+    for offset in offsets[:2]:
+        writer.write_checked(offset + BLOCK_SIZE, b"n" * BLOCK_SIZE)
+    for _ in range(32):  # Forces a checkpoint despite the absent member.
+        writer.write_checked(5 * GIB, b"y" * MIB)
+    if variant == "rebuilt":
+        cluster.replace_disk(receiver)
+    cluster.start_child_node(receiver)
+    assert poll_until(lambda: len(cluster.list_chunks()[0]["in_sync"]) == 3, 60)
+    log_step(cluster.try_verify())
+    labels = read_labels(offsets)
+    # One member and its copy against the other member is a tie.
+    expected = ["old"] * 3 if IS_CONTROL else ["corrupt data", "corrupt data", "old"]
+    check_outcome([label.partition(":")[0] for label in labels] == expected,
+                  f"expected {expected}; got {labels}")
+    write_pages(writer, dict.fromkeys(offsets, "old"))
+    cluster.verify_volume()
+    cluster.wait_until_healthy()
+    cluster.stop_node(next(name for name in sources if name != cluster.get_primary()))
+    assert read_labels(WRITTEN_OFFSETS) == ["old"] * len(WRITTEN_OFFSETS)
+
+
+@pytest.mark.parametrize("volume_name", ["db", "copy"])
+def test_dropped_write_of_block_with_own_crc(volume_name):
+    """K880: three blocks of release 0.1.0 end with their own CRC32C, so all their versions match
+    the table. Each member has dropped the last write of another one. The volume or its clone is
+    read before the first scrub. Control: no write was dropped."""
+    def make_block(label):
+        body = make_page(label)[:BLOCK_SIZE - 4]
+        return body + struct.pack("<I", compute_crc32c(body))
+
+    cluster = load_old_cluster("4KiB")
+    offsets = WRITTEN_OFFSETS[-3:]
+    for name, dropped_offset in zip(CHUNKSERVERS, offsets):
+        image = find_image(cluster, name)
+        for offset in offsets:
+            forge_first_block(image, offset, make_block("new"))
+        if not IS_CONTROL:
+            write_file_range(image, TABLE_SIZE + dropped_offset, make_block("old"))
+    start_upgraded_nodes(cluster)
+    if volume_name != "db":
+        cluster.run("snapshot", "create", "db", "monday")
+        cluster.run("volume", "clone", "db@monday", volume_name)
+    reader = Volume(volume_name, timeout_s=30)
+    reads = [reader.read_range(offset, BLOCK_SIZE) for offset in offsets]
+    check_outcome(reads == [("ok", make_block("new"))] * 3,
+                  f"expected no outdated block; got {[(r[0], r[1][:8]) for r in reads]}")

@@ -95,9 +95,15 @@ Task<Status> SnapshotWorkload::ReadAndCheck(SnapshotId id) {
   }
   SnapshotId base_id = 0;
   for (const auto& [other_id, other] : snapshots_) {
-    if (other_id < id && !other.regions.empty() && random_.DrawBool() &&
-        !volume_.accepted_snapshot_losses.contains(other_id)) {
-      base_id = other_id;
+    if (other_id < id && !other.regions.empty() && random_.DrawBool()) base_id = other_id;
+  }
+  // A snapshot whose loss was accepted is still a base if it has survived.
+  if (volume_.accepted_snapshot_losses.contains(base_id)) {
+    const Status status = (co_await OpenSnapshot(base_id)).status();
+    if (status.code() == StatusCode::kNotFound) {
+      base_id = 0;
+    } else {
+      CLEAT_CO_RETURN_IF_ERROR(status);
     }
   }
   co_return co_await CheckChanges(*handle, base_id);

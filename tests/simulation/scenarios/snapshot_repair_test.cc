@@ -53,8 +53,7 @@ TEST_F(SnapshotRepairTest, ScrubRepairsBackup) {
   EXPECT_TRUE(CorruptFrozenBlock(backup));
 }
 
-// K510.
-TEST_F(SnapshotRepairTest, DISABLED_ScrubRepairsBackupThatDiffersWithValidChecksums) {
+TEST_F(SnapshotRepairTest, ScrubRepairsBackupThatDiffersWithValidChecksums) {
   StartWithSnapshots(/*scrub_interval=*/10s);
   Node& backup = *FindBackups()[0];
   backup.machine.LosePower();  // Empties the cache of table pages.

@@ -3,10 +3,10 @@
 #include <absl/strings/escaping.h>
 
 #include <array>
+#include <bit>
 #include <fstream>
 
 #include "store/store_files.h"
-#include "support/forged_blocks.h"
 #include "unit/store/test_store.h"
 
 namespace cleat {
@@ -119,14 +119,44 @@ TEST_F(ImageUpgradeTest, OutdatedImageOfAnotherMemberIsNotServed) {
   ExpectUpgradeCompletes("newer");
 }
 
-// K292, which tests/simulation/open_bugs.txt runs as an expected failure. Only the reads of a
-// primary are compared with a peer, so a copy gets these blocks.
-TEST_F(ImageUpgradeTest, DISABLED_ImageThatWasReplacedBeforeTheUpgradeIsNotServed) {
-  InstallFixture();
-  const std::string padding(kBlockBytes - 5, '\0');
-  ASSERT_EQ(ForgeImageBlocks(drive_, "first" + padding, "older" + padding), kFixtureOffsets.size());
+// K292. No local check can tell whether the source's file was replaced before its upgrade.
+TEST_F(ImageUpgradeTest, CopyOfUpgradedImageTakesItsOrigins) {
+  const ByteRange range{0, kBlockBytes};
+  OpenFixture();
+  RunUntilIdle();
   Restart();
-  EXPECT_NE(Read({0, 5}), "older") << "the outdated image was served";
+  const ImageOrigins own(replica_->GetState().replica_id);
+  ImageBlocks blocks = *Await(replica_->GetBlockTransfer().ReadImage(range, std::nullopt, kMiB));
+  EXPECT_EQ(blocks.origins.GetBits(), own.GetBits());
+  blocks.origins = ImageOrigins(ReplicaId{77});
+  EXPECT_TRUE(replica_->GetHints().GetOrigins(range).IsIndependentOf(blocks.origins));
+  EXPECT_OK(Await(replica_->GetBlockTransfer().WriteImage(blocks)));
+  Restart();
+  EXPECT_FALSE(replica_->GetHints().GetOrigins(range).IsIndependentOf(blocks.origins));
+  EXPECT_FALSE(replica_->GetHints().GetOrigins(range).IsIndependentOf(own));
+}
+
+TEST(ImageOriginsTest, SetsAreIndependentUnlessTheyMayShareAReplica) {
+  const auto make_origins = [](uint64_t mask) {
+    ImageOrigins origins;
+    for (uint64_t index = 0; index < 4; ++index) {
+      if ((mask >> index & 1) != 0) origins.Add(ImageOrigins(ReplicaId{index + 1}));
+    }
+    return origins;
+  };
+  for (uint64_t first = 0; first < 16; ++first) {
+    for (uint64_t second = 0; second < 16; ++second) {
+      const bool has_overflow = std::popcount(first) > 2 || std::popcount(second) > 2;
+      EXPECT_EQ(make_origins(first).IsIndependentOf(make_origins(second)),
+                first == 0 || second == 0 || ((first & second) == 0 && !has_overflow));
+      ImageOrigins sum = make_origins(first);
+      sum.Add(make_origins(second));
+      for (uint64_t bit = 1; bit < 16; bit *= 2) {
+        EXPECT_EQ(sum.IsIndependentOf(make_origins(bit)),
+                  make_origins(first | second).IsIndependentOf(make_origins(bit)));
+      }
+    }
+  }
 }
 
 TEST_F(ImageUpgradeTest, PageOfVersion1IsRefusedAfterTheUpgrade) {
