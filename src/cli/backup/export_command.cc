@@ -36,7 +36,7 @@ Status WriteNewFile(const std::string& path, const OutputFunction& write_output)
 
 Status WritePipe(const std::string& path, const OutputFunction& write_output) {
   const int fd = path == "-" ? dup(STDOUT_FILENO) : open(path.c_str(), O_WRONLY | O_CLOEXEC);
-  const FileHandle file(fd < 0 ? nullptr : fdopen(fd, "w"), &fclose);
+  FileHandle file(fd < 0 ? nullptr : fdopen(fd, "w"), &fclose);
   if (!file) return Status::FromErrno(errno, "cannot write " + path);
   if (struct stat info{}; path != "-" && fstat(fd, &info) == 0 && S_ISREG(info.st_mode)) {
     return {StatusCode::kAlreadyExists, "{} has become a regular file", path};
@@ -44,7 +44,11 @@ Status WritePipe(const std::string& path, const OutputFunction& write_output) {
   if (isatty(fileno(file.get()))) {
     return {StatusCode::kInvalidArgument, "the output is a terminal; redirect it, or name a file"};
   }
-  return write_output(*file);
+  CLEAT_RETURN_IF_ERROR(write_output(*file));
+  // The standard output may be a file, whose write errors only a sync or the close reports.
+  const bool is_synced = fsync(fd) == 0 || errno == EINVAL || errno == EROFS;
+  if (is_synced && fclose(file.release()) == 0) return {};
+  return Status::FromErrno(errno, "cannot write " + path);
 }
 
 SnapshotLabel GetLabel(const Volume* snapshot) {

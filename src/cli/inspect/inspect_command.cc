@@ -1,6 +1,7 @@
 // `cleat inspect`: what a stopped chunkserver would recover from its data directory.
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -48,12 +49,13 @@ Result<ByteRange> ParseChunkRange(std::string_view text) {
                 FormatSize(kChunkBytes));
 }
 
-Status CreateExportDirectory(const InspectOptions& options) {
+// Returns a lock on the directory, so that no other export finds it empty too.
+Result<UniqueFd> CreateExportDirectory(const InspectOptions& options) {
   std::error_code error;
   const fs::path relative = fs::relative(options.export_directory, options.data_directory, error);
   if (!error && !relative.empty() && *relative.begin() != "..") {
-    return {StatusCode::kInvalidArgument, "--export {} is inside the data directory",
-            options.export_directory.string()};
+    return Status(StatusCode::kInvalidArgument, "--export {} is inside the data directory",
+                  options.export_directory.string());
   }
   umask(S_IRWXG | S_IRWXO);  // The directory may exist, and be readable by others.
   std::vector<fs::path> new_directories;
@@ -63,9 +65,15 @@ Status CreateExportDirectory(const InspectOptions& options) {
   }
   CLEAT_RETURN_IF_ERROR(CreatePrivateDirectory(options.export_directory));
   for (const fs::path& path : new_directories) CLEAT_RETURN_IF_ERROR(SyncParentDirectory(path));
-  if (fs::is_empty(options.export_directory, error)) return {};
-  return {StatusCode::kAlreadyExists, "--export {} is not an empty directory",
-          options.export_directory.string()};
+  UniqueFd lock(open(options.export_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  // Some network file systems cannot lock a directory, which must not prevent a rescue.
+  if (lock && flock(lock.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK) {
+    return Status(StatusCode::kConflict, "--export {} is in use by another process",
+                  options.export_directory.string());
+  }
+  if (fs::is_empty(options.export_directory, error)) return lock;
+  return Status(StatusCode::kAlreadyExists, "--export {} is not an empty directory",
+                options.export_directory.string());
 }
 
 // Also syncs the directory entry of `path`.
@@ -339,7 +347,10 @@ Status InspectDirectory(const GlobalOptions& global, const InspectOptions& optio
   if (FileExists(lock_path)) {
     CLEAT_ASSIGN_OR_RETURN(lock, LockFile(lock_path, kLockTimeout, LockMode::kShared));
   }
-  if (!options.export_directory.empty()) CLEAT_RETURN_IF_ERROR(CreateExportDirectory(options));
+  UniqueFd export_lock;
+  if (!options.export_directory.empty()) {
+    CLEAT_ASSIGN_OR_RETURN(export_lock, CreateExportDirectory(options));
+  }
 
   CLEAT_ASSIGN_OR_RETURN(const auto thread, IoThread::Start("inspect", {.polling = false}));
   Inspector inspector(thread->GetRuntime(), options, std::move(ranges));

@@ -5,6 +5,7 @@
 
 #include "controller/snapshots/import_guard.h"
 #include "controller/snapshots/snapshot_records.h"
+#include "controller/volumes/open_writers.h"
 #include "controller/volumes/volume_service.h"
 #include "rpc/snapshot_methods.h"
 
@@ -101,6 +102,12 @@ Task<Result<proto::Snapshot>> SnapshotService::CreateSnapshot(proto::CreateSnaps
                             FindPermittedVolume(context_.state, request.volume_name(), peer));
   CLEAT_CO_RETURN_IF_ERROR(CheckVolumeId(volume->record, request.volume_id()));
   const VolumeId volume_id = volume->GetId();
+  if (request.name() == kImportSnapshotName && request.has_import_claim() &&
+      FindImportGuard(volume->record.snapshots()) == nullptr &&
+      FindLastWriter(volume->record) == nullptr) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await CheckNoUnlistedWriter(
+        context_, request.volume_name(), "open and close the volume as a writer"));
+  }
   CLEAT_CO_ASSIGN_OR_RETURN(const SnapshotId id, co_await StoreSnapshot(volume_id, request));
   const Instant deadline = context_.Now() + kSnapshotTimeout;
   while ((volume = context_.state.FindVolume(volume_id)) != nullptr) {

@@ -310,23 +310,6 @@ Status CheckNotInUse(const LeaderContext& context, const VolumeState& volume) {
   return {};
 }
 
-// Restored metadata lacks the writers that opened after its backup, but their fences remain.
-Task<Status> CheckNoUnlistedWriter(LeaderContext& context, std::string name) {
-  const VolumeState* volume = context.state.FindVolumeByName(name);
-  const uint64_t restore_version = context.state.cluster.record.restore_version();
-  if (volume == nullptr || volume->GetId().value >= restore_version ||
-      volume->record.closed_writer_epoch() > restore_version) {
-    co_return Status();
-  }
-  const WriterEpoch closed_epoch = volume->record.closed_writer_epoch();
-  const Result<WriterEpoch> fenced_epoch = co_await QueryWriterEpoch(context, {volume->GetId(), 0});
-  if (fenced_epoch.ok() && *fenced_epoch <= closed_epoch) co_return Status();
-  co_return Status(StatusCode::kConflict,
-                   "volume {} may be in use by a writer that the restored metadata lacks. It may "
-                   "be paused or cut off; if it has ended, pass --force",
-                   name);
-}
-
 void DescribeChunk(const ChunkState& chunk, proto::ChunkInfo& info) {
   info.set_index(chunk.record.chunk.index);
   info.set_epoch(chunk.record.epoch);
@@ -477,11 +460,28 @@ Task<Result<proto::VolumeSummary>> LimitVolume(LeaderContext& context,
   co_return summary;
 }
 
+Task<Status> CheckNoUnlistedWriter(LeaderContext& context, std::string name, std::string remedy) {
+  const VolumeState* volume = context.state.FindVolumeByName(name);
+  const uint64_t restore_version = context.state.cluster.record.restore_version();
+  if (volume == nullptr || volume->GetId().value >= restore_version ||
+      volume->record.closed_writer_epoch() > restore_version) {
+    co_return Status();
+  }
+  const WriterEpoch closed_epoch = volume->record.closed_writer_epoch();
+  const Result<WriterEpoch> fenced_epoch = co_await QueryWriterEpoch(context, {volume->GetId(), 0});
+  if (fenced_epoch.ok() && *fenced_epoch <= closed_epoch) co_return Status();
+  co_return Status(StatusCode::kConflict,
+                   "volume {} may be in use by a writer that the restored metadata lacks. It may "
+                   "be paused or cut off; if it has ended, {}",
+                   name, remedy);
+}
+
 Task<Result<Empty>> DeleteVolume(LeaderContext& context, proto::DeleteVolumeRequest request) {
   ClusterState& state = context.state;
   Status unlisted_writer_status;
   if (!request.force()) {
-    unlisted_writer_status = co_await CheckNoUnlistedWriter(context, request.name());
+    unlisted_writer_status =
+        co_await CheckNoUnlistedWriter(context, request.name(), "pass --force");
   }
   const Semaphore::Permit lock = co_await state.cluster.write_lock.Acquire();
   CLEAT_CO_RETURN_IF_ERROR(context.CheckCanChangeMetadata());

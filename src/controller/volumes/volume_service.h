@@ -34,6 +34,8 @@ Task<Result<proto::VolumeSummary>> ResizeVolume(LeaderContext& context, RestoreV
                                                 proto::ResizeVolumeRequest request);
 Task<Result<proto::VolumeSummary>> LimitVolume(LeaderContext& context,
                                                proto::LimitVolumeRequest request);
+// Restored metadata lacks the writers that opened after its backup, but their fences remain.
+Task<Status> CheckNoUnlistedWriter(LeaderContext& context, std::string name, std::string remedy);
 Task<Result<Empty>> DeleteVolume(LeaderContext& context, proto::DeleteVolumeRequest request);
 proto::VolumeList ListVolumes(const ClusterState& state);
 Result<proto::VolumeInfo> DescribeVolume(ClusterState& state, std::string_view name,

@@ -1,14 +1,14 @@
-"""The loss of etcd while an import is being cancelled."""
+"""Imports after the loss of etcd."""
 
 import collections
 import time
 
 from harness.command import CLEAT
-from testbed.client import OpenError, Volume, write_in_parallel
+from testbed.client import OpenError, Volume, write_and_close, write_in_parallel
 from testbed.cluster import start_cluster
 from testbed.metadata import back_up_metadata, replace_etcd, restore_metadata
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
-from testbed.processes import get_output, pause_processes
+from testbed.processes import get_output, pause_processes, start_python
 from testbed.timing import poll_until
 from testbed.units import BLOCK_SIZE
 
@@ -61,3 +61,35 @@ def test_repeated_import_reverts_to_half_imported_snapshot():
     check_outcome(len(block_counts) <= 1,
                   f"expected a blocked volume, or the blocks of one snapshot; got "
                   f"{dict(block_counts)} after: {get_output(result)}")
+
+
+def test_import_fences_writer_that_restore_forgot():
+    """K972: a writer opens an imported volume after the metadata backup, and is paused while etcd
+    is lost and restored. An incremental import follows. Control: a backup after its open."""
+    cluster = start_cluster("--lease-duration", "2s")
+    cluster.create_volume()
+    for name, flags in (("monday", []), ("tuesday", ["--since", "monday"])):
+        write_and_close({0: name})
+        cluster.run("snapshot", "create", "db", name)
+        cluster.run("snapshot", "export", f"db@{name}", cluster.root / name, *flags)
+    cluster.run("snapshot", "import", cluster.root / "monday", "restored")
+    backup_path = back_up_metadata(cluster)
+    writer = start_python("""import time
+from testbed.client import Volume
+writer = Volume("restored", is_writer=True)
+print("open", flush=True)
+time.sleep(400)""")
+    assert writer.stdout.readline() == "open\n"
+    if IS_CONTROL:
+        back_up_metadata(cluster)
+    pause_processes([writer.pid])
+    replace_etcd(cluster)
+    restore_metadata(cluster, backup_path)
+    cluster.wait_until_healthy()
+    arguments = ("snapshot", "import", cluster.root / "tuesday", "restored")
+    result = cluster.run(*arguments, check=False)
+    writer.kill()
+    check_outcome(result.returncode == 1 and "in use" in result.stderr,
+                  f"expected a refusal, as the writer is open; got {get_output(result)}")
+    write_and_close({}, "restored")
+    cluster.run(*arguments)

@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from harness.command import run_program
+from harness.command import CLEAT, run_program
 from testbed.client import describe_page, make_page, write_and_close
 from testbed.cluster import start_cluster
 from testbed.conditions import wait_for_empty_logs
@@ -101,3 +101,23 @@ def test_export_is_not_durable():
     check_outcome(labels == [LABELS_BY_OFFSET],
                   f"expected {LABELS_BY_OFFSET}, got {labels}; the disk has "
                   f"{os.listdir(copy_mount_point)}")
+
+
+def test_concurrent_exports_share_directory():
+    """K971: two nodes, whose replicas differ, are exported to one directory at once. Control: one
+    after the other."""
+    cluster = start_cluster("--controllers", "1")
+    write_and_close({0: "before"}, cluster.create_volume())
+    cluster.stop_node(NODE)
+    write_and_close({0: "after"})
+    cluster.stop()
+    exports = []
+    for name in (NODE, "chunkserver-2"):
+        exports.append(cluster.spawn_process(CLEAT, "inspect", cluster.get_data_directory(name),
+                                             "--export", cluster.root / "export"))
+        if IS_CONTROL:
+            exports[-1].wait()
+    codes = [export.wait() for export in exports]
+    check_outcome(sorted(codes) == [0, 1], f"expected one refusal; got the exit codes {codes}")
+    (path,) = (cluster.root / "export").iterdir()
+    assert read_file_range(path, 0, PAGE_SIZE) == make_page(["before", "after"][codes.index(0)])
