@@ -80,7 +80,10 @@ bool InitializeInUserMemory(unsigned entry_count, io_uring& ring, io_uring_param
 
 int InitializeRing(unsigned entry_count, io_uring& ring, io_uring_params parameters) {
   if (SupportsUserMemory() && InitializeInUserMemory(entry_count, ring, parameters)) return 0;
-  return io_uring_queue_init_params(entry_count, &ring, &parameters);
+  const int result = io_uring_queue_init_params(entry_count, &ring, &parameters);
+  // A child's mapping would keep the ring, and the files of its requests, after this process ends.
+  if (result == 0) io_uring_ring_dontfork(&ring);
+  return result;
 }
 
 }  // namespace cleat
