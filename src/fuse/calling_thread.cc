@@ -89,6 +89,11 @@ std::optional<ByteRange> SystemCall::GetFileRange() const {
   return ByteRange{arguments[3], arguments[2]};
 }
 
+bool IsThreadHidden(pid_t thread_id) {
+  if (access(GetThreadFilePath(thread_id, "status").c_str(), F_OK) == 0) return false;
+  return thread_id == 0 || kill(thread_id, 0) == 0 || errno != ESRCH;
+}
+
 // Any signal that ends a process without a core dump makes SIGKILL pending for each thread, until
 // the thread starts to exit. A thread that writes a core dump has PF_SIGNALED too.
 bool IsThreadKilled(pid_t thread_id) {

@@ -34,6 +34,8 @@ struct SystemCall {
   std::optional<ByteRange> GetFileRange() const;
 };
 
+// Whether the thread may exist without /proc showing it. It need not be waiting.
+bool IsThreadHidden(pid_t thread_id);
 // Whether the thread will end without returning from its system call.
 bool IsThreadKilled(pid_t thread_id);
 // Returns nothing if /proc does not show the thread.

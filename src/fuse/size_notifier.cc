@@ -46,6 +46,7 @@ void SizeNotifier::RecordLookup(InodeNumber directory, const std::string& name, 
   directory_lookups_[thread_id] = number;
   DropExitedThreads(directory_lookups_);
   known_inodes_[number].names[directory] = name;
+  if (IsThreadHidden(thread_id)) known_inodes_[number].hidden_lookup_parents.insert(directory);
   if (reload_.number == number) reload_.result.names[directory] = name;
 }
 
@@ -88,6 +89,12 @@ void SizeNotifier::RecordAttributeReply(InodeNumber number, pid_t thread_id) {
     if (!replies.contains(thread_id) &&
         replies.size() >= (NeedsReload(number) ? kMaxReplyCount : 1)) {
       replies = {{kOtherThreadsId, {.send_time = clock_.Now()}}};
+    }
+    // All callers outside the PID namespace share this ID, so its earlier reply may be pending too.
+    if (const auto earlier = replies.find(0); thread_id == 0 && earlier != replies.end() &&
+                                              (earlier->second.size_bytes != size_bytes ||
+                                               earlier->second.access_state != access_state)) {
+      replies[kOtherThreadsId] = {.send_time = clock_.Now()};
     }
     replies[thread_id] = {size_bytes, access_state, clock_.Now()};
   }
@@ -221,6 +228,8 @@ Task<bool> SizeNotifier::RunReload(InodeNumber number, const std::filesystem::pa
     known->second.max_size_bytes = reload.result.max_size_bytes;
     known->second.access_state = reload.result.access_state;
     known->second.was_reloaded = true;
+    std::erase_if(known->second.hidden_lookup_parents,
+                  [&](InodeNumber parent) { return !reload.result.names.contains(parent); });
   }
   co_return true;
 }
@@ -242,7 +251,8 @@ Task<Errno> SizeNotifier::ReloadThroughCaller(InodeNumber number, pid_t thread_i
   co_await WaitForLookups(number);
   const Semaphore::Permit permit = co_await update_limit_.Acquire();
   co_await WaitForBarriers(number);
-  if (thread_id == 0 || !NeedsReload(number) || HasPendingMove(number)) co_return ESTALE;
+  // No timeout shows that a hidden thread has applied its reply.
+  if (IsThreadHidden(thread_id) || !NeedsReload(number) || HasPendingMove(number)) co_return ESTALE;
   KnownInode& known = known_inodes_[number];
   const Reply current = {FindSize(number)->size_bytes, GetAccessState(number), clock_.Now()};
   const auto previous = known.last_replies.extract(thread_id);
@@ -278,6 +288,7 @@ bool SizeNotifier::HasPendingMove(InodeNumber number) {
   if (!HasStaleAccessState(number)) return false;
   const KnownInode& known = known_inodes_[number];
   const InodeNumber parent = mount_.GetMetadata().FindInode(number)->parent;
+  if (known.hidden_lookup_parents.size() > known.hidden_lookup_parents.count(parent)) return true;
   return known.names.size() > known.names.count(parent) &&
          std::ranges::any_of(known.last_replies, [&](const auto& entry) {
            return entry.second.access_state != GetAccessState(number) &&

@@ -93,6 +93,8 @@ class SizeNotifier {
     std::map<InodeNumber, std::string> names;               // Of a directory, by parent.
     std::map<pid_t, Reply> last_replies;                    // By thread ID.
     std::set<std::pair<InodeNumber, std::string>> entries;  // Each directory and name.
+    // The parents in which a hidden thread has looked the directory up, and may yet move it back.
+    std::set<InodeNumber> hidden_lookup_parents;
     bool was_reloaded = false;
     bool was_reloaded_through_caller = false;  // Since the last refused change.
     bool awaits_retry = false;                 // Of a call that ReloadThroughCaller has failed.

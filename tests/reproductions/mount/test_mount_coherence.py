@@ -21,7 +21,8 @@ from harness.mount import WITHOUT_PASSTHROUGH
 from testbed.aio import LIBC, AioContext
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.mounts import (
-    create_file_system, require_passthrough, start_mount, start_reader, write_and_sync)
+    WITHOUT_PTRACE, create_file_system, require_passthrough, start_mount, start_reader,
+    write_and_sync)
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import (
     get_program, pause_processes, resume_processes, start_python, start_thread)
@@ -653,15 +654,20 @@ def test_unreachable_reader_discards_new_mode():
     check_outcome(results == expected, f"expected {expected}, got {results}")
 
 
-def test_starved_thread_gets_stale_size():
+@pytest.mark.parametrize("is_hidden", [False, True])
+def test_starved_thread_gets_stale_size(is_hidden):
     """K73: on a reader whose mount point has moved, a thread does not run for 3 s after the reply
     to its SEEK_END, while the truncated file grows. SCHED_DEADLINE defers a thread that wakes after
-    its deadline to its next period. Control: the default policy."""
+    its deadline to its next period. K881: the mount's /proc hides that thread, which may then get
+    ESTALE. Control: the default policy."""
     cluster = start_cluster()
     create_file_system(cluster)
     writer_path, _ = start_mount(cluster, "writer")
     write_and_sync(writer_path / "file", b"x" * 1000)
-    reader_path, reader = start_mount(cluster, "parent/reader", "--read-only")
+    reader_path, reader = start_mount(cluster, "parent/reader", "--read-only",
+                                      launcher=WITHOUT_PTRACE if is_hidden else [])
+    if is_hidden:
+        run_program("mount", "-o", "remount,hidepid=ptraceable", "/proc")  # That of the sandbox.
     descriptor = os.open(reader_path / "file", os.O_RDONLY)
     assert os.lseek(descriptor, 0, os.SEEK_END) == 1000
     reader_path.parent.rename(cluster.root / "renamed")
@@ -680,8 +686,13 @@ def test_starved_thread_gets_stale_size():
     attributes = struct.pack("IIQiIQQQ", 48, SCHED_DEADLINE, 0, 0, 0, 10**7, 10**8, 4 * 10**9)
     if not IS_CONTROL and LIBC.syscall(SYS_SCHED_SETATTR, 0, attributes, 0) != 0:
         pytest.skip("needs SCHED_DEADLINE, and so an affinity to all CPUs")
-    size = os.lseek(descriptor, 0, os.SEEK_END)
-    os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
+    try:
+        size = os.lseek(descriptor, 0, os.SEEK_END)
+    except OSError as error:
+        assert is_hidden and error.errno == errno.ESTALE
+        return
+    finally:
+        os.sched_setscheduler(0, os.SCHED_OTHER, os.sched_param(0))
     check_outcome(size in (10, 20), f"expected a size of 10 or 20, got {size}")
 
 

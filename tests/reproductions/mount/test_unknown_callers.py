@@ -7,12 +7,11 @@ import pytest
 
 from harness.command import run_program
 from testbed.cluster import start_cluster
-from testbed.mounts import OWN_PID_NAMESPACE, create_file_system, start_mount
+from testbed.mounts import OWN_PID_NAMESPACE, WITHOUT_PTRACE, create_file_system, start_mount
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import get_program
 
 # Without CAP_SYS_PTRACE, the mount may not inspect a process that has more capabilities.
-WITHOUT_PTRACE = ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace"]
 DURATION_S = 100  # About one kill in 10,000 tears the page. The program ends after five.
 
 

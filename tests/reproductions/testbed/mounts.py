@@ -18,6 +18,7 @@ from testbed.timing import poll_until
 from testbed.units import KIB
 
 OWN_PID_NAMESPACE = ["unshare", "--pid", "--kill-child"]
+WITHOUT_PTRACE = ["setpriv", "--bounding-set=-sys_ptrace", "--inh-caps=-sys_ptrace"]
 
 
 def create_file_system(cluster: Cluster, size: str = "10GiB") -> None:
