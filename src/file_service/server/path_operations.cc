@@ -48,9 +48,15 @@ Errno PathOperations::CheckChange(const ResolvedPath& path) const {
   return writer_ == nullptr ? EROFS : CheckEntryChange(mount_.GetMetadata(), user_, path);
 }
 
-Task<Errno> PathOperations::FinishChange(cleatfs::InodeNumber number, Task<Errno> change) {
+// Waiting for the file's earlier writes before the change would delay the requests of all files.
+Task<Errno> PathOperations::FinishChange(cleatfs::InodeNumber number, Task<Errno> change,
+                                         cleatfs::InodeNumber file) {
   if (const Errno error = co_await change) co_return error;
   pending_change_.reset();
+  if (file != 0) {
+    co_await contents_.WaitForChanges(file);
+    if (const Errno error = co_await writer_->SyncWithTimes(file)) co_return error;
+  }
   co_return co_await writer_->SyncWithTimes(number);
 }
 
@@ -60,8 +66,9 @@ Task<Errno> PathOperations::ChangeMode(std::string path, uint32_t mode) {
   if (writer_ == nullptr) co_return EROFS;
   if (!user_.IsOwnerOrRoot(GetInode(resolved))) co_return EPERM;
   if (user_.uid != 0 && user_.gid != GetInode(resolved).attributes.gid) mode &= ~S_ISGID;
-  co_return co_await FinishChange(
-      resolved.number, writer_->ChangeAttributes(resolved.number, {.permissions = mode}));
+  co_return co_await FinishChange(resolved.number,
+                                  writer_->ChangeAttributes(resolved.number, {.permissions = mode}),
+                                  resolved.number);
 }
 
 Task<Errno> PathOperations::Rename(std::string source_path, std::string target_path) {
@@ -75,8 +82,9 @@ Task<Errno> PathOperations::Rename(std::string source_path, std::string target_p
       !user_.MayAccess(GetInode(source), W_OK)) {
     co_return EACCES;
   }
-  co_return co_await FinishChange(
-      source.entry.directory, writer_->Rename(source.entry, target.entry, /*may_replace=*/true));
+  co_return co_await FinishChange(source.entry.directory,
+                                  writer_->Rename(source.entry, target.entry, /*may_replace=*/true),
+                                  source.number);
 }
 
 Task<Errno> PathOperations::Remove(std::string path, bool is_directory) {

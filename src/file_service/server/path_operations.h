@@ -60,7 +60,10 @@ class PathOperations {
   Errno CheckChange(const ResolvedPath& path) const;
   Errno CheckOpen(const cleatfs::Inode& inode, int flags, bool is_new) const;
   Task<Errno> CreateInode(const ResolvedPath& path, uint32_t mode) const;
-  Task<Errno> FinishChange(cleatfs::InodeNumber number, Task<Errno> change);
+  // Syncs the inode `number` after `change`, and the earlier changes of `file` unless that is 0
+  // (L3).
+  Task<Errno> FinishChange(cleatfs::InodeNumber number, Task<Errno> change,
+                           cleatfs::InodeNumber file = 0);
 
   cleatfs::Mount& mount_;
   cleatfs::Writer* const writer_;

@@ -72,6 +72,22 @@ class SessionPropertyRun {
     EXPECT_EQ(CallWithPath(*writer_, {.operation = Operation::kCheckAccess}, "b").error, 0);
   }
 
+  // The write stands for one of a full queue, whose process is then killed.
+  void CheckPathChangeAfterDeath(Operation operation) {
+    const Request open{.operation = Operation::kOpen, .flags = O_RDWR | O_CREAT};
+    const Request write{.operation = Operation::kWrite,
+                        .handle = CallWithPath(*writer_, open, "a").value};
+    const InodeNumber file = GetNextInodeNumber() - 1;
+    const auto start_write = [&](char value) {
+      return writer_->session.ExecuteRequest(write, Buffer::CopyFrom(std::string(kMiB, value)),
+                                             /*is_serial=*/false);
+    };
+    ASSERT_EQ(system_.Run(start_write('o')).error, 0);
+    const Task<Reply> queued_write = start_write('n');
+    ASSERT_EQ(CallWithPath(*writer_, {.operation = operation}, {"a\0b", 3}).error, 0);
+    EXPECT_EQ(system_.Run(reader_->mount->Read(file, {0, 1})).data.view(), "n");
+  }
+
  private:
   struct TestPath {
     std::string text;
@@ -246,6 +262,13 @@ TEST(SessionTest, ReaderThatHoldsBackCallsCanBePromoted) {
 
 TEST(SessionPropertyTest, LaterRequestsFollowThoseOfKilledProcess) {
   for (uint64_t seed = 1; seed <= 5; ++seed) SessionPropertyRun(seed).CheckRequestsAfterDeath();
+}
+
+TEST(SessionPropertyTest, PathChangeFollowsWritesOfKilledProcess) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    SessionPropertyRun(seed).CheckPathChangeAfterDeath(Operation::kRename);
+    SessionPropertyRun(seed).CheckPathChangeAfterDeath(Operation::kChangeMode);
+  }
 }
 
 TEST(PathResolverTest, FollowsOnlyLinksWithinTheVolume) {
