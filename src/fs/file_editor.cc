@@ -83,7 +83,7 @@ Errno FileEditor::CheckFileRange(InodeNumber number, ByteRange range) const {
 // The conditions are tested in the coroutine that runs `change`. A caller would resume only after
 // every other waiter had passed the same test.
 Task<Errno> FileEditor::RunDataChange(InodeNumber number, DataChange change,
-                                      ByteRange checked_range) {
+                                      ByteRange checked_range, bool is_serial) {
   const auto may_lack_space = [&] { return !checked_range.empty() && queue_.HasLackedSpace(); };
   while (true) {
     if (may_lack_space() && co_await LacksClusterSpace(number, checked_range)) {
@@ -93,8 +93,8 @@ Task<Errno> FileEditor::RunDataChange(InodeNumber number, DataChange change,
     if (!queue_.GetFailure().ok()) co_return EIO;
     const auto entry = partial_truncations_.find(number);
     const ChangeNumber truncation = entry == partial_truncations_.end() ? 0 : entry->second;
-    if (!queue_.HasCapacity(number)) {
-      while (!queue_.HasCapacity(number)) co_await queue_.WaitForAnyCompletion();
+    if (!queue_.HasCapacity(number, is_serial)) {
+      while (!queue_.HasCapacity(number, is_serial)) co_await queue_.WaitForAnyCompletion();
     } else if (!journal_.HasCapacity()) {
       co_await journal_.WaitForCapacity();
     } else if (!journal_.IsDurable(truncation)) {
@@ -118,23 +118,23 @@ Task<Errno> FileEditor::RunDataChange(InodeNumber number, DataChange change,
 }
 
 Task<Errno> FileEditor::RunAllocatingChange(InodeNumber number, DataChange change, ByteRange range,
-                                            bool needs_cluster_space) {
+                                            bool needs_cluster_space, bool is_serial) {
   const ByteRange checked_range = needs_cluster_space ? range : ByteRange();
   bool has_run = false;
   const DataChange attempt = [&] {
     has_run = true;
     return change();
   };
-  Errno error = co_await RunDataChange(number, attempt, checked_range);
+  Errno error = co_await RunDataChange(number, attempt, checked_range, is_serial);
   if (error != ENOSPC || !has_run) co_return error;
-  co_await RefreshVolumeSize(volume_,
-                             kNoTimeout);  // ENOSPC stops a database, and waiting does not.
+  // ENOSPC stops a database, and waiting does not.
+  std::ignore = co_await file_system_.RefreshVolumeSize();
   holes_.UnmapAllHoles();
   for (bool has_deleted_orphans = false;;) {
     const bool is_reclaiming = allocator_.IsReclaiming();
     const Task<> reclaimed = is_reclaiming ? allocator_.WaitForAnyReclamation() : Task<>();
     has_run = false;
-    error = co_await RunDataChange(number, attempt, checked_range);
+    error = co_await RunDataChange(number, attempt, checked_range, is_serial);
     if (error != ENOSPC || !has_run) co_return error;
     if (is_reclaiming) {
       co_await reclaimed;
@@ -163,7 +163,7 @@ bool FileEditor::MayFitWithoutOrphans(InodeNumber number, ByteRange range) const
 Task<Errno> FileEditor::Write(InodeNumber number, uint64_t offset, Buffer data, bool is_serial) {
   co_return co_await RunAllocatingChange(
       number, [&] { return StartWrite(number, offset, data, is_serial); }, {offset, data.size()},
-      /*needs_cluster_space=*/true);
+      /*needs_cluster_space=*/true, is_serial);
 }
 
 Task<bool> FileEditor::LacksClusterSpace(InodeNumber number, ByteRange range) {

@@ -42,11 +42,12 @@ class FileEditor {
   // Runs `change` as soon as the journal and the queue have capacity. It may overwrite truncated
   // bytes in place, so it also waits until no crash can undo their truncation. Fails with ENOSPC
   // instead if a write of `checked_range` lacks space in the cluster.
-  Task<Errno> RunDataChange(InodeNumber number, DataChange change, ByteRange checked_range = {});
+  Task<Errno> RunDataChange(InodeNumber number, DataChange change, ByteRange checked_range = {},
+                            bool is_serial = true);
   // As RunDataChange. If `change` returns ENOSPC, looks for more space and runs it again.
   // The files that are kept for readers are the last resort.
   Task<Errno> RunAllocatingChange(InodeNumber number, DataChange change, ByteRange range,
-                                  bool needs_cluster_space);
+                                  bool needs_cluster_space, bool is_serial = true);
   // Whether the holes in `range` could be mapped if every other file without a name were deleted.
   bool MayFitWithoutOrphans(InodeNumber number, ByteRange range) const;
   // Whether a write of `range` would go to a chunk that is known to be full.

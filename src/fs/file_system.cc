@@ -76,14 +76,8 @@ Task<Result<Buffer>> FileSystem::ReadExtents(ByteRange file_range,
   co_return data;
 }
 
-Task<> RefreshVolumeSize(Volume& volume, Duration timeout) {
-  if (const Status status = co_await volume.RefreshSize(timeout); !status.ok()) {
-    spdlog::warn("cannot refresh the volume's size: {}", status);
-  }
-}
-
 Task<Usage> FileSystem::GetUsage() {
-  co_await RefreshVolumeSize(volume_, kSizeRefreshTimeout);
+  co_await size_refresher_.RefreshUnlessThrottled();
   const Metadata& metadata = GetMetadata();
   const uint64_t total_bytes =
       AlignDown(volume_.GetSizeBytes(), kExtentAlignmentBytes) - GetSuperblock().GetDataOffset();

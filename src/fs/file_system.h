@@ -3,6 +3,7 @@
 #include "client/volume.h"
 #include "fs/format.h"
 #include "fs/metadata.h"
+#include "fs/size_refresher.h"
 
 namespace cleat::cleatfs {
 
@@ -21,14 +22,11 @@ struct Usage {
   uint64_t free_inode_count = 0;  // An estimate: names and extents use the same space.
 };
 
-// Keeps the last known size if no controller answers within `timeout`.
-Task<> RefreshVolumeSize(Volume& volume, Duration timeout);
-
 // What writers and readers have in common. Operations wait out failovers, without a timeout.
 // Not thread-safe. Destroy its Tasks before it, and it before its volume.
 class FileSystem {
  public:
-  explicit FileSystem(Volume& volume) : volume_(volume) {}
+  FileSystem(Volume& volume, Clock& clock) : volume_(volume), size_refresher_(volume, clock) {}
   FileSystem(const FileSystem&) = delete;
   virtual ~FileSystem() = default;
 
@@ -46,6 +44,8 @@ class FileSystem {
   Task<ReadResult> Read(InodeNumber number, ByteRange range);
   // Also detects that the volume has grown.
   Task<Usage> GetUsage();
+  // As SizeRefresher::Refresh.
+  Task<Status> RefreshVolumeSize() { return size_refresher_.Refresh(); }
 
  protected:
   Volume& GetVolume() const { return volume_; }
@@ -60,6 +60,7 @@ class FileSystem {
   Task<Result<Buffer>> ReadExtents(ByteRange file_range, const std::vector<Extent>& extents);
 
   Volume& volume_;
+  SizeRefresher size_refresher_;
 };
 
 }  // namespace cleat::cleatfs

@@ -48,7 +48,7 @@ Task<Status> Mount::OpenReader() {
   CLEAT_CO_ASSIGN_OR_RETURN(auto volume, co_await open_volume_(AccessMode::kReader));
   // Until the metadata is loaded, the reader claims every orphan.
   const Task<Status> publication = volume->PublishReaderState(EncodeReaderState({.version = {}}));
-  CLEAT_CO_ASSIGN_OR_RETURN(auto reader, co_await Reader::Open(*volume));
+  CLEAT_CO_ASSIGN_OR_RETURN(auto reader, co_await Reader::Open(*volume, clock_));
   co_await WaitWithTimeout(clock_, publication, kOptionalStepTimeout);
   reader_parts_ = std::make_shared<ReaderParts>(std::move(volume), std::move(reader), clock_);
   co_return Status();

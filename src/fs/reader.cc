@@ -4,14 +4,14 @@
 
 namespace cleat::cleatfs {
 
-Task<Result<std::unique_ptr<Reader>>> Reader::Open(Volume& volume) {
-  auto reader = std::make_unique<Reader>(volume);
+Task<Result<std::unique_ptr<Reader>>> Reader::Open(Volume& volume, Clock& clock) {
+  auto reader = std::make_unique<Reader>(volume, clock);
   CLEAT_CO_RETURN_IF_ERROR(co_await reader->journal_.Refresh(kDefaultRequestTimeout));
   co_return reader;
 }
 
-Reader::Reader(Volume& volume)
-    : FileSystem(volume), journal_(volume), refresh_([this] { return RefreshJournal(); }) {}
+Reader::Reader(Volume& volume, Clock& clock)
+    : FileSystem(volume, clock), journal_(volume), refresh_([this] { return RefreshJournal(); }) {}
 
 bool Reader::IsWriteThrough() const {
   return GetMetadata().GetWriteThroughEpoch() != 0 || GetVolume().GetSnapshot() != nullptr ||

@@ -11,9 +11,9 @@ namespace cleat::cleatfs {
 // A read-only view that follows the writer's journal.
 class Reader final : public FileSystem {
  public:
-  static Task<Result<std::unique_ptr<Reader>>> Open(Volume& volume);
+  static Task<Result<std::unique_ptr<Reader>>> Open(Volume& volume, Clock& clock);
   // Use Open.
-  explicit Reader(Volume& volume);
+  Reader(Volume& volume, Clock& clock);
 
   Task<Errno> Refresh() override;
   Task<Status> CheckNotFenced() override { return MakeCompletedTask(Status()); }

@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kMaxQueuedRequests = 128;
 constexpr uint64_t kMaxQueuedBytes = 16 * kMiB;
 constexpr uint64_t kReserveFactor = 2;
+constexpr uint64_t kSerialReserveFactor = 3;
 constexpr Duration kNoSpaceWarningInterval = 10s;
 // PostgreSQL fills each new WAL segment with zeros, and extends tables with pages of zeros.
 constexpr size_t kMinDiscardedWriteBytes = 4 * kKiB;
@@ -101,9 +102,12 @@ Task<Status> WriteQueue::WriteAndWait(uint64_t offset, Buffer data) {
 
 Task<> WriteQueue::RunRequest(RequestList::iterator request, Buffer data, WriteOptions options) {
   const uint64_t data_bytes = data.size();
+  const InodeNumber inode = request->dependents.inode;
+  ++request_counts_[inode];
   payload_bytes_ += data_bytes;
   if (failure_.ok()) RecordFailure(co_await SendRequest(request->range, std::move(data), options));
   payload_bytes_ -= data_bytes;
+  if (--request_counts_[inode] == 0) request_counts_.erase(inode);
   request->completed.NotifyAll();
   requests_.erase(request);
   capacity_freed_.NotifyAll();
@@ -171,17 +175,15 @@ Task<Status> WriteQueue::WaitForJournalDependencies() {
   return WaitForMatching([](const Request& request) { return request.dependents.journal; });
 }
 
-bool WriteQueue::HasCapacity(InodeNumber inode) const {
+bool WriteQueue::HasCapacity(InodeNumber inode, bool is_serial) const {
   const auto is_below_limits = [this](uint64_t factor) {
     return requests_.size() < factor * kMaxQueuedRequests &&
            payload_bytes_ < factor * kMaxQueuedBytes;
   };
   if (deferred_discard_counts_.contains(inode)) return false;
   if (is_below_limits(1)) return true;
-  return is_below_limits(kReserveFactor) &&
-         std::ranges::none_of(requests_, [inode](const Request& request) {
-           return request.dependents.inode == inode;
-         });
+  return is_below_limits(is_serial ? kSerialReserveFactor : kReserveFactor) &&
+         !request_counts_.contains(inode);
 }
 
 void WriteQueue::RecordFailure(const Status& status) {

@@ -52,8 +52,9 @@ class WriteQueue {
   Task<Status> WaitForJournalDependencies();
   // Callers bound the queue by starting each operation only while this holds, with no suspension in
   // between. A file that has no incomplete request, such as a commit log, has a reserve, so that it
-  // does not wait for other files' bursts.
-  bool HasCapacity(InodeNumber inode) const;
+  // does not wait for other files' bursts. A burst over many files can take all of that, so a
+  // caller that has no other request, which `is_serial` says, has a further one.
+  bool HasCapacity(InodeNumber inode, bool is_serial) const;
   Task<> WaitForAnyCompletion() { return capacity_freed_.Wait(); }
 
   // Whether a write to a chunk that overlaps `range` has lacked space, and the chunk is still full.
@@ -90,7 +91,8 @@ class WriteQueue {
   Clock& clock_;
   DataCache& cache_;
   Status failure_;
-  RequestList requests_;  // Those that have been sent.
+  RequestList requests_;                                    // Those that have been sent.
+  std::unordered_map<InodeNumber, size_t> request_counts_;  // Of those. Without zeros.
   RequestList deferred_discards_;
   std::unordered_map<InodeNumber, size_t> deferred_discard_counts_;  // Without zeros.
   size_t unused_range_count_ = 0;

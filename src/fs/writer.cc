@@ -42,7 +42,7 @@ Result<std::unique_ptr<Writer>> Writer::OpenFromState(Volume& volume, Clock& clo
 
 Writer::Writer(Volume& volume, Clock& clock, JournalState state, FreeSpace free_space,
                uint64_t cache_bytes)
-    : FileSystem(volume),
+    : FileSystem(volume, clock),
       clock_(clock),
       cache_(cache_bytes),
       queue_(volume, clock, cache_),

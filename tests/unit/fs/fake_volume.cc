@@ -35,7 +35,17 @@ Task<Result<ReaderStateList>> FakeVolume::ListReaderStates() {
   co_return list;
 }
 
+Task<Status> FakeVolume::CheckNoForcedRecovery(Duration timeout) {
+  if (observed_writer_epoch_ <= open_epoch_) co_return Status();
+  for (Duration waited{}; !storage_.answers_recovery_checks; waited += 100ms) {
+    if (waited >= timeout) co_return Status(StatusCode::kTimeout);
+    co_await scheduler_.Sleep(100ms);
+  }
+  co_return storage_.recovery_epoch > open_epoch_ ? Status(StatusCode::kFenced) : Status();
+}
+
 Task<Status> FakeVolume::RefreshSize(Duration /*timeout*/) {
+  ++storage_.size_request_count;
   co_await WaitForLatency();
   size_bytes_ = storage_.bytes.size();
   co_return Status();

@@ -22,6 +22,9 @@ struct FakeStorage {
   bool reports_full = false;  // The result of IsChunkFull.
   std::map<const Volume*, std::string> reader_states;
   bool knows_all_readers = true;
+  uint64_t size_request_count = 0;
+  bool answers_recovery_checks = true;
+  WriterEpoch recovery_epoch = 0;  // Of the last forced recovery.
 };
 
 // Promises no more than Volume does: each request is atomic, and only overlapping writes are
@@ -41,6 +44,7 @@ class FakeVolume : public Volume {
   Task<Status> Discard(ByteRange range, Duration timeout) override;
   Task<Status> Retry(RequestId request_id, Duration timeout) override;
   Task<bool> IsChunkFull(uint64_t /*chunk_index*/) override { co_return storage_.reports_full; }
+  Task<Status> CheckNoForcedRecovery(Duration timeout) override;
   Task<Result<Buffer>> Read(ByteRange range, Duration timeout) override;
   Task<Result<LeadingRun>> FindLeadingRun(ByteRange range) override {
     co_await WaitForLatency();
@@ -65,6 +69,7 @@ class FakeVolume : public Volume {
   FakeStorage& storage_;
   const WriterEpoch writer_epoch_;
   WriterEpoch observed_writer_epoch_ = 0;
+  const WriterEpoch open_epoch_ = storage_.writer_epoch;
   uint64_t size_bytes_;
   RequestId next_request_id_ = 1;
   std::map<RequestId, PendingWrite> pending_writes_;

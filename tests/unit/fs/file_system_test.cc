@@ -433,6 +433,27 @@ TEST(FileSystemTest, FullQueueDelaysNeitherOtherFileNorNames) {
   EXPECT_NE(system.reader->GetMetadata().FindInode(kRootInode)->FindEntry("name"), 0);
 }
 
+TEST(FileSystemTest, SerialWritePassesBacklogOfManyFiles) {
+  TestFileSystem system(/*seed=*/1, /*volume_bytes=*/32 * kMiB, /*region_bytes=*/kMiB);
+  const InodeNumber log = system.CreateFile("log", "a");
+  std::vector<InodeNumber> tables(300);
+  for (size_t index = 0; index < tables.size(); ++index) {
+    tables[index] = system.CreateFile(std::to_string(index), "a");
+  }
+  const ByteRange log_range =
+      system.writer->GetMetadata().GetInode(log).extents.FindExtents().front().volume_range;
+  system.storage.full_range = ByteRange::FromBounds(log_range.end(), 32 * kMiB);
+  std::vector<Task<Errno>> writes;
+  writes.reserve(tables.size());
+  for (const InodeNumber table : tables) {
+    writes.push_back(system.writer->Write(table, 0, Buffer::CopyFrom("b"), /*is_serial=*/false));
+  }
+  ASSERT_TRUE(writes.back().IsRunning());
+  const Task<Errno> commit = system.writer->Write(log, 0, Buffer::CopyFrom("b"));
+  system.scheduler.RunFor(1s);
+  EXPECT_TRUE(commit.IsDone());
+}
+
 TEST(FileSystemTest, OneCompletionAdmitsOneWaitingWrite) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "old");

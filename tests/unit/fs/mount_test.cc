@@ -39,6 +39,17 @@ class MountTest : public testing::Test, public TestFileSystem {
     scheduler.RunFor(10s);
   }
 
+  Task<> RepeatSizeRequests(bool allocates) {
+    while (true) {
+      if (allocates) {
+        EXPECT_EQ(co_await primary_->GetWriter()->Allocate(file_, {0, 5 * kMiB}, true), ENOSPC);
+      } else {
+        co_await primary_->GetUsage();
+      }
+      co_await Sleep(clock, 1ms);
+    }
+  }
+
   bool HasFile() const { return primary_->GetMetadata().FindInode(file_) != nullptr; }
 
   Status open_status_;
@@ -210,6 +221,87 @@ TEST_F(MountTest, PromotionEndsWithItsCallerOrItsTimeout) {
   scheduler.RunFor(4 * open_delay_);
   EXPECT_EQ(replica_->GetWriter(), nullptr);
   EXPECT_TRUE(Run(primary_->GetWriter()->CheckNotFenced()).ok());
+}
+
+// Starts to format the volume shortly before a writer's open.
+struct ConcurrentFormat {
+  Task<Result<std::unique_ptr<Volume>>> OpenVolume(AccessMode mode) {
+    Scheduler& scheduler = system.scheduler;
+    if (mode == AccessMode::kWriter) {
+      volume = std::make_unique<FakeVolume>(scheduler, system.storage, /*is_writer=*/true);
+      result = FormatVolume(*volume, {.file_system_id = 0, .region_bytes = kMinRegionBytes});
+      co_await scheduler.Sleep(scheduler.GetRandom().DrawLogUniformDuration({10us, 20ms}));
+    }
+    co_return std::make_unique<FakeVolume>(scheduler, system.storage, mode == AccessMode::kWriter);
+  }
+
+  TestFileSystem& system;
+  std::unique_ptr<FakeVolume> volume;
+  Task<Status> result;
+};
+
+TEST_F(MountTest, PromotionBesideFormatLeavesNoWriterOfErasedFiles) {
+  std::set<bool> outcomes;
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
+    TestFileSystem system(seed);
+    const InodeNumber file = system.CreateFile("file", "data");
+    ConcurrentFormat format{system};
+    const auto open_volume = std::bind_front(&ConcurrentFormat::OpenVolume, &format);
+    const auto mount = *system.Run(Mount::Open(open_volume, system.clock, AccessMode::kReader));
+    const bool is_promoted = system.Run(mount->Promote()).ok();
+    const bool is_formatted = system.Run(std::move(format.result)).ok();
+    outcomes.insert(is_promoted);
+    if (!is_promoted) continue;
+    EXPECT_FALSE(is_formatted);
+    const auto new_reader = system.Run(Reader::Open(system.reader_volume, system.clock));
+    ASSERT_TRUE(new_reader.ok());
+    EXPECT_EQ(system.ReadFile(**new_reader, file), "data");
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST_F(MountTest, ReaderWithoutControllerFollowsNextWriter) {
+  storage.answers_recovery_checks = false;
+  for (const char* name : {"first", "second"}) {
+    RestartWriter();
+    const InodeNumber file = CreateFile(name, name);
+    Task<ReadResult> read = replica_->Read(file, {0, kKiB});
+    scheduler.RunFor(3s);
+    ASSERT_TRUE(read.IsDone());
+    EXPECT_EQ(read.TakeResult().data.view(), name);
+  }
+}
+
+TEST_F(MountTest, ReaderWithoutControllerFollowsNoOtherHistory) {
+  RestartWriter();
+  const std::string earlier_bytes = storage.bytes;
+  const InodeNumber file = CreateFile("lost", "lost");
+  ASSERT_EQ(Run(replica_->ConfirmMetadata()), 0);
+  storage.answers_recovery_checks = false;
+  storage.bytes = earlier_bytes;
+  storage.recovery_epoch = ++storage.writer_epoch;
+  RestartWriter();
+  ASSERT_EQ(CreateFile("next", "next"), file);  // Its entries have the lengths of the lost ones.
+  Task<ReadResult> read = replica_->Read(file, {0, kKiB});
+  scheduler.RunFor(1min);
+  ASSERT_TRUE(read.IsRunning());
+  storage.answers_recovery_checks = true;
+  EXPECT_EQ(Run(std::move(read)).error, EIO);
+}
+
+TEST_F(MountTest, SizeRequestsHaveBoundedRate) {
+  for (const bool allocates : {false, true}) {
+    storage.size_request_count = 0;
+    std::vector<Task<>> callers(8);
+    for (Task<>& caller : callers) caller = RepeatSizeRequests(allocates);
+    scheduler.RunFor(10s);
+    EXPECT_LT(storage.size_request_count, 250);
+  }
+  storage.bytes.resize(8 * kMiB);
+  EXPECT_EQ(Run(primary_->GetWriter()->Allocate(file_, {0, 5 * kMiB}, true)), 0);
+  scheduler.RunFor(100ms);
+  storage.bytes.resize(16 * kMiB);
+  EXPECT_GT(Run(primary_->GetUsage()).total_bytes, 8 * kMiB);
 }
 
 TEST_F(MountTest, FencedWriterDoesNotAnswerFromCache) {

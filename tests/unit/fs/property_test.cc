@@ -40,7 +40,7 @@ class PropertyRun {
   void EnableCacheAndPromotion() {
     system_.writer_options.cache_bytes = random_.DrawChoice({96 * kKiB, 512 * kKiB, 8 * kMiB});
     system_.RestartWriter();
-    standby_ = *system_.Run(Reader::Open(system_.reader_volume));
+    standby_ = *system_.Run(Reader::Open(system_.reader_volume, system_.clock));
   }
 
   void RunSteps() {
@@ -255,7 +255,7 @@ class PropertyRun {
   void CrashAndCheck() {
     if (standby_ && random_.DrawBool()) {
       system_.PromoteReader(*standby_);
-      standby_ = *system_.Run(Reader::Open(system_.reader_volume));
+      standby_ = *system_.Run(Reader::Open(system_.reader_volume, system_.clock));
     } else {
       system_.RestartWriter();
     }

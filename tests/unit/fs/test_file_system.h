@@ -21,7 +21,7 @@ struct TestFileSystem {
     storage.bytes.resize(GetSuperblock().GetDataOffset());
     storage.bytes.resize(volume_bytes, 'x');
     RestartWriter();
-    reader = *Run(Reader::Open(reader_volume));
+    reader = *Run(Reader::Open(reader_volume, clock));
   }
 
   template <typename T>
