@@ -35,9 +35,8 @@ Packet<proto::RelayedMessage> MakeClosingPacket(uint64_t connection_id) {
   return packet;
 }
 
-void RefuseMessage(const std::shared_ptr<Channel>& channel, const Message& message) {
-  std::string_view header = message.header.view();
-  const std::optional<Envelope> envelope = ConsumeStruct<Envelope>(header);
+void RefuseMessage(const std::shared_ptr<Channel>& channel,
+                   const std::optional<Envelope>& envelope) {
   if (!envelope || envelope->kind != MessageKind::kRequest) return;
   Responder(channel, *envelope)
       .SendStatus({StatusCode::kUnavailable, "credential {:016x} sends too many requests",
@@ -105,8 +104,11 @@ void LeaderRelay::SetLeader(const std::string& address, uint64_t cluster_id) {
 }
 
 void LeaderRelay::HandleMessage(const std::shared_ptr<Channel>& channel, Message message) {
-  if (!client_rates_.TryAdmit(channel->GetPeer(), message.header.size(), runtime_.clock.Now())) {
-    return RefuseMessage(channel, message);
+  std::string_view header = message.header.view();
+  const std::optional<Envelope> envelope = ConsumeStruct<Envelope>(header);
+  if (!client_rates_.TryAdmit(channel->GetPeer(), envelope ? envelope->method_id : 0,
+                              message.header.size(), runtime_.clock.Now())) {
+    return RefuseMessage(channel, envelope);
   }
   if (!ShouldRelay(*channel, message)) return rpc_.HandleMessage(channel, std::move(message));
   CLEAT_COVER("message_relayed_to_leader");
