@@ -26,6 +26,7 @@ constexpr int kMaxRequestBatch = 8;
 // Longer than a failover.
 constexpr Duration kUnmountTimeout = 30s;
 // A mount that has nothing to sync does not wait out an outage.
+constexpr Duration kStopCheckInterval = 5ms;
 constexpr Duration kOptionalWorkTimeout = 2s;
 
 // The buffer that libfuse allocates at the first receive.
@@ -165,8 +166,12 @@ Task<Status> FuseSession::ServeVolume(IoThread& thread, Mount::VolumeOpener open
                                       Callback<> report_ready, Promise<Status> stop) {
   Clock& clock = thread.GetRuntime().clock;
   const AccessMode mode = options_.read_only ? AccessMode::kReader : AccessMode::kWriter;
-  CLEAT_CO_ASSIGN_OR_RETURN(const auto mount, co_await Mount::Open(std::move(open_volume), clock,
-                                                                   mode, options_.cache_bytes));
+  const auto open = Mount::Open(std::move(open_volume), clock, mode, options_.cache_bytes);
+  // An open that outlived a stop request would fence the running writer, or a later one.
+  while (!co_await WaitWithTimeout(clock, open, kStopCheckInterval)) {
+    if (stop.IsSet()) co_return Status(StatusCode::kCancelled, "stopped before it was mounted");
+  }
+  CLEAT_CO_ASSIGN_OR_RETURN(const auto mount, co_await open);
   const Status status = co_await ServeFileSystem(thread, *mount, std::move(report_ready), stop);
   has_been_writer_ = mount->GetWriter() != nullptr;
   // After an unmount, a successor may start at once, and its fence is no failure.
