@@ -148,6 +148,7 @@ Status ShowVolume(const GlobalOptions& global, const VolumeOptions& options) {
       {"Space used: " + FormatApproximateSize(allocated_bytes) + ", before replication"}};
   for (const std::string& user : info.users()) rows.push_back({"Open by " + user});
   if (info.users().empty()) rows.push_back({"No process has reported it open"});
+  if (info.may_lack_users()) rows.push_back({"The leader is new, and may not know every handle"});
   rows.push_back({"CHUNK", "EPOCH", "HEALTHY", "ALLOCATED", "PRIMARY", "REPLICAS"});
   for (const proto::ChunkInfo& chunk : info.chunks()) {
     ReportJson& entry = report["chunks"].emplace_back(ConvertToJson(chunk));

@@ -53,6 +53,10 @@ struct LeaderContext {
     if (is_frozen) return {StatusCode::kUnavailable, "{}", kFrozenMessage};
     return leadership.IsConfirmed() ? Status() : Status(StatusCode::kNotLeader);
   }
+  // Whether each running handle of `volume` has had time to report to this leader.
+  bool KnowsAllUsers(const VolumeState& volume) const {
+    return volume.is_created_in_term || Now() >= elected_at + VolumeUsers::kDiscoveryDelay;
+  }
   // Never zero.
   uint64_t GenerateId() const { return runtime.random() | 1; }
 };

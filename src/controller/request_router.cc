@@ -319,6 +319,8 @@ void ServeVolumeMethods(Router& router) {
     if (!info.ok()) return info;
     const auto users = context.volume_users.List({info->volume().volume_id()}, context.Now());
     info->mutable_users()->Add(users.begin(), users.end());
+    info->set_may_lack_users(
+        !context.KnowsAllUsers(*context.state.FindVolume({info->volume().volume_id()})));
     return info;
   });
 }

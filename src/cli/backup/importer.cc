@@ -146,6 +146,12 @@ Status Importer::RefuseTakeover(const Status& refusal) {
             "repeat this command 30 s after every such process has ended",
             refusal, info.users(0)};
   }
+  if (info.may_lack_users()) {
+    return {refusal.code(),
+            "{}. An earlier import may still run, which the new leader does not know yet. To "
+            "cancel it, repeat this command in 30 s",
+            refusal};
+  }
   has_opened_ = true;
   const Status status = FinishImport(refusal);
   return status.ok() ? refusal : status;

@@ -296,8 +296,7 @@ Status CheckNotInUse(const LeaderContext& context, const VolumeState& volume) {
             absl::StrJoin(users, "; "),
             VolumeUsers::kExpiry / 1s};
   }
-  if (!volume.is_created_in_term &&
-      context.Now() < context.elected_at + VolumeUsers::kDiscoveryDelay) {
+  if (!context.KnowsAllUsers(volume)) {
     return {StatusCode::kUnavailable,
             "the new leader does not yet know whether volume {} is in use", volume.record.name()};
   }
