@@ -26,3 +26,12 @@ every cluster of its authority, whose key that administrator holds anyway.
 **Cost.** 16 bytes in each handshake, and no round trip. A connection to a daemon that is not upgraded takes two attempts.
 
 **Tests.** `ClusterIdentityTest.CredentialOfAnEarlierInstallationOpensNoVolume` and `RequestsForAnotherClusterAreRefused`.
+
+## Volumes from before 0.2.0
+
+A new credential for such a volume has a second URI with the cluster's ID. It replaces the ID that the peer claims in its preamble, and the controllers and `cleat nbd` now check that ID too.
+Release 0.3.0 ignores the URI, and credentials without it stay valid. `test_credential_for_old_volume_names_its_cluster` shows it.
+
+**Still open.** `test_credential_opens_equal_volume_id_of_other_cluster` still fails: one of its two archives is an upgraded copy of the other, so both clusters have the same ID.
+An administrator and the daemons must reach a cluster before it has an ID, and the empty one that a restore replaces. An ID for each credential directory was considered, and not built:
+the runbook creates a second directory with the same authority to replace etcd's, which equals the set-up of a second cluster.

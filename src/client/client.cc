@@ -99,6 +99,8 @@ ControllerClient& Client::GetControllers() {
   return connections_->GetRouteSource().GetControllerClient();
 }
 
+uint64_t Client::GetClusterId() { return connections_->GetRouteSource().GetClusterId(); }
+
 Task<> Client::WaitForCloseReports() {
   return connections_->GetUseReporter().WaitForCloseReports();
 }

@@ -42,6 +42,8 @@ class Client {
                                                    OpenCondition condition = {});
   // For snapshot_requests.h.
   ControllerClient& GetControllers();
+  // Requires that an open has succeeded.
+  uint64_t GetClusterId();
   // For a gateway with clients of its own. Fails with kPermissionDenied if the credential is
   // revoked.
   Task<Status> CheckCredential(VolumeId volume, uint64_t credential_id, Duration timeout);

@@ -30,6 +30,8 @@ class RouteSource {
   // The controller that last answered as the leader.
   size_t GetLeaderIndex() const { return leader_index_; }
   const std::shared_ptr<Channel>& GetChannel(size_t index) const { return channels_[index]; }
+  // Requires that an open has succeeded.
+  uint64_t GetClusterId() { return revocations_->GetClusterSelector().GetPinnedClusterId(); }
   RelaySelector& GetRelaySelector() { return relay_selector_; }
   // For other requests to the leader of the cluster that the opens use.
   ControllerClient& GetControllerClient();

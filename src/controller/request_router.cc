@@ -77,10 +77,13 @@ std::string GetChangeSubject(ClusterState& state, const Request& request) {
 
 // A volume's ID or name has a meaning only in its own cluster.
 template <typename Request>
-Status CheckRequestCluster(const LeaderContext& context, const Request& request) {
+Status CheckRequestCluster(const LeaderContext& context, const Request& request,
+                           const PeerIdentity& peer) {
+  const uint64_t cluster_id = context.state.cluster.record.cluster_id();
+  CLEAT_RETURN_IF_ERROR(CheckSameCluster(peer.cluster_id, cluster_id));
   if constexpr (requires { request.volume_id() + request.cluster_id(); } ||
                 std::is_same_v<Request, proto::OpenVolumeRequest>) {
-    return CheckSameCluster(request.cluster_id(), context.state.cluster.record.cluster_id());
+    return CheckSameCluster(request.cluster_id(), cluster_id);
   } else {
     return {};
   }
@@ -93,7 +96,7 @@ bool CheckLeadership(Leader* leader, const Request& request, const Responder& re
     responder.SendStatus({StatusCode::kNotLeader, "not the leader, or etcd is unreachable"});
     return false;
   }
-  const Status status = CheckRequestCluster(leader->GetContext(), request);
+  const Status status = CheckRequestCluster(leader->GetContext(), request, responder.GetPeer());
   if (!status.ok()) responder.SendStatus(status);
   return status.ok();
 }
@@ -225,7 +228,8 @@ class Router {
                                Packet<proto::ReportUseRequest>&& request,
                                const Responder& responder) {
       Status status;
-      if (leader && CheckRequestCluster(leader->GetContext(), request.body).ok()) {
+      if (leader &&
+          CheckRequestCluster(leader->GetContext(), request.body, responder.GetPeer()).ok()) {
         status = ReportUse(leader->GetContext(), request.body, responder.GetPeer());
       }
       if (!CheckLeadership(leader.get(), request.body, responder)) return;

@@ -22,7 +22,7 @@ struct PeerIdentity {
   VolumeId volume;             // For kWriter and kReader.
   std::string name;            // For kChunkserver: the node name. Otherwise a label.
   uint64_t credential_id = 0;  // What a revocation names.
-  uint64_t cluster_id = 0;  // Of an inbound channel: that of the peer's Endpoint. It is not proved.
+  uint64_t cluster_id = 0;     // The credential's, or else that of an inbound peer's Endpoint.
 };
 
 }  // namespace cleat

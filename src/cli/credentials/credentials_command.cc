@@ -8,6 +8,7 @@
 #include "cli/admin_session.h"
 #include "cli/credentials/credential_directory.h"
 #include "cli/report.h"
+#include "controller/metadata/cluster_history.h"
 #include "io/tls/authority_trust.h"
 #include "io/tls/identity_uri.h"
 #include "rpc/admin_methods.h"
@@ -49,6 +50,7 @@ void PrintCredential(const GlobalOptions& global, const CertificateInfo& info,
       {"expires",
        fmt::format("{:%FT%TZ}", fmt::gmtime(info.expiration_time.time_since_epoch().count()))}};
   if (identity.volume) report["volume_id"] = identity.volume.value;
+  if (identity.cluster_id != 0) report["cluster_id"] = FormatHexadecimalId(identity.cluster_id);
   report.update(other_ids);
   ReportRows rows;
   for (const auto& [key, value] : report.items()) {
@@ -195,8 +197,11 @@ Result<CredentialSpec> MakeSpec(const GlobalOptions& global, const CredentialOpt
     request.set_name(options.volume);
     CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(global.config));
     CLEAT_ASSIGN_OR_RETURN(const auto info, session->Call(kGetVolume, request));
-    if (cluster_id != nullptr) *cluster_id = session->CopyClusterSelector().GetSelectedClusterId();
+    const uint64_t selected_id = session->CopyClusterSelector().GetSelectedClusterId();
+    if (cluster_id != nullptr) *cluster_id = selected_id;
     spec.identity.volume = {info.volume().volume_id()};
+    // Only a random volume ID identifies its cluster by itself.
+    if (spec.identity.volume.value < kMinRandomVolumeId) spec.identity.cluster_id = selected_id;
     if (options.name.empty()) spec.identity.name = options.volume;
   }
   return spec;

@@ -53,7 +53,8 @@ class LeaderRelay::RelayedChannel final : public Channel {
         peer_{.role = static_cast<Role>(message.role()),
               .volume = {message.volume_id()},
               .name = message.name(),
-              .credential_id = message.credential_id()} {}
+              .credential_id = message.credential_id(),
+              .cluster_id = message.cluster_id()} {}
 
   bool Send(Message message) override {
     return SendNotification(*link_, kRelayFromLeader,
@@ -123,6 +124,7 @@ void LeaderRelay::HandleMessage(const std::shared_ptr<Channel>& channel, Message
   packet.body.set_volume_id(peer.volume.value);
   packet.body.set_name(peer.name);
   packet.body.set_credential_id(peer.credential_id);
+  packet.body.set_cluster_id(peer.cluster_id);
   SendNotification(*leader_link_, kRelayToLeader, std::move(packet));
 }
 

@@ -30,9 +30,10 @@ std::optional<proto::VolumeRoutes> FindCachedRoutes(const MetadataCache& cache,
   }
   // Without a leader that nodes reach, the primary may lack its lease, and no relay would help.
   proto::ClusterRecord cluster;
-  const bool has_leader = cache.FindValue(kLeaderKey) != nullptr &&
-                          ParseCachedValue(cache, kClusterKey, cluster) &&
+  const bool has_leader = ParseCachedValue(cache, kClusterKey, cluster) &&
+                          cache.FindValue(kLeaderKey) != nullptr &&
                           !cluster.leader_address().empty() && !cluster.needs_restore();
+  if (!CheckSameCluster(peer.cluster_id, cluster.cluster_id()).ok()) return std::nullopt;
   proto::VolumeRoutes routes;
   absl::flat_hash_map<NodeId, std::optional<int>> server_indexes;
   const auto add_server = [&](NodeId node_id) {

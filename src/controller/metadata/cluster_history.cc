@@ -6,7 +6,6 @@ namespace cleat {
 namespace {
 
 // Above the IDs that a cluster counted from 1, and below those that a restore takes from the time.
-constexpr uint64_t kMinRandomVolumeId = uint64_t{1} << 32;
 constexpr uint64_t kRandomVolumeIdCount = uint64_t{1} << 48;
 // A term skips less than twice this, so versions still rise far more slowly than a restore's
 // restore version.

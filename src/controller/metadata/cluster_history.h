@@ -9,6 +9,8 @@
 
 namespace cleat {
 
+inline constexpr uint64_t kMinRandomVolumeId = uint64_t{1} << 32;
+
 // Moves `next_volume_id` to a random value, once, so that a handle or a credential of another
 // cluster or of an earlier installation names no volume of this one.
 void RandomizeVolumeIds(proto::ClusterRecord& cluster, std::mt19937_64& random);

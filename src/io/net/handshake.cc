@@ -174,7 +174,7 @@ Task<Result<EstablishedSocket>> RunServerHandshake(AsyncSocket& socket, Preamble
   CLEAT_CO_ASSIGN_OR_RETURN(EstablishedSocket established,
                             co_await EstablishSocket(socket, tls_by_thread[client.thread_index],
                                                      SSL_set_accept_state, client.thread_index));
-  established.peer.cluster_id = cluster_id;
+  if (established.peer.cluster_id == 0) established.peer.cluster_id = cluster_id;
   co_return established;
 }
 

@@ -99,6 +99,9 @@ Result<OpenSslPtr<GENERAL_NAMES>> MakeAlternativeNames(const CredentialSpec& spe
   OpenSslPtr<GENERAL_NAMES> names(GENERAL_NAMES_new());
   CLEAT_ASSIGN_OR_RETURN(const std::string uri, FormatIdentityUri(spec.identity));
   CLEAT_RETURN_IF_ERROR(AddAlternativeName(*names, GEN_URI, uri));
+  if (const uint64_t cluster_id = spec.identity.cluster_id; cluster_id != 0) {
+    CLEAT_RETURN_IF_ERROR(AddAlternativeName(*names, GEN_URI, FormatClusterUri(cluster_id)));
+  }
   for (const std::string& host : spec.hosts) {
     if (AddAlternativeName(*names, GEN_IPADD, host).ok()) continue;
     const auto is_allowed = [](char c) {

@@ -103,4 +103,14 @@ Result<PeerIdentity> ParseIdentityUri(std::string_view uri) {
   return identity;
 }
 
+std::string FormatClusterUri(uint64_t cluster_id) {
+  return fmt::format("{}{:016x}", kClusterUriScheme, cluster_id);
+}
+
+Result<uint64_t> ParseClusterUri(std::string_view uri) {
+  if (const auto id = ParseInteger<uint64_t>(uri.substr(kClusterUriScheme.size()), 16)) return *id;
+  return Status(StatusCode::kInvalidArgument, "URI \"{}\" is not {}CLUSTER_ID",
+                EscapeForMessage(uri), kClusterUriScheme);
+}
+
 }  // namespace cleat

@@ -1,7 +1,8 @@
 #pragma once
 
 // The encoding of a PeerIdentity as a certificate's URI subject alternative name:
-// cleat:v1/ROLE/VOLUME_ID/NAME, with NAME percent-encoded.
+// cleat:v1/ROLE/VOLUME_ID/NAME, with NAME percent-encoded. A second one, cleat-cluster:CLUSTER_ID,
+// may restrict it to one cluster. Release 0.3.0 ignores that one.
 
 #include <string>
 #include <string_view>
@@ -12,6 +13,7 @@
 namespace cleat {
 
 inline constexpr std::string_view kIdentityUriScheme = "cleat:";
+inline constexpr std::string_view kClusterUriScheme = "cleat-cluster:";
 
 // Returns the lowercase name, such as "chunkserver".
 std::string_view GetRoleName(Role role);
@@ -20,5 +22,9 @@ std::string_view GetRoleName(Role role);
 // volume ID is nonzero exactly for kWriter and kReader. `credential_id` is not encoded.
 Result<std::string> FormatIdentityUri(const PeerIdentity& identity);
 Result<PeerIdentity> ParseIdentityUri(std::string_view uri);
+
+std::string FormatClusterUri(uint64_t cluster_id);
+// `uri` starts with kClusterUriScheme.
+Result<uint64_t> ParseClusterUri(std::string_view uri);
 
 }  // namespace cleat

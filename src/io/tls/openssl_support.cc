@@ -34,18 +34,24 @@ Result<PeerIdentity> GetIdentity(const X509& certificate) {
   const OpenSslPtr<GENERAL_NAMES> names(static_cast<GENERAL_NAMES*>(
       X509_get_ext_d2i(&certificate, NID_subject_alt_name, nullptr, nullptr)));
   std::vector<std::string_view> uris;
+  uint64_t cluster_id = 0;
   for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
     const GENERAL_NAME* name = sk_GENERAL_NAME_value(names.get(), index);
     if (name->type != GEN_URI) continue;
     const std::string_view uri = ViewString(name->d.uniformResourceIdentifier);
     if (uri.starts_with(kIdentityUriScheme)) uris.push_back(uri);
+    if (uri.starts_with(kClusterUriScheme)) {
+      CLEAT_ASSIGN_OR_RETURN(cluster_id, ParseClusterUri(uri));
+    }
   }
   if (uris.size() != 1) {
     return Status(StatusCode::kInvalidArgument,
                   "the certificate has {} subject alternative names that start with {}; expected 1",
                   uris.size(), kIdentityUriScheme);
   }
-  return ParseIdentityUri(uris[0]);
+  CLEAT_ASSIGN_OR_RETURN(PeerIdentity identity, ParseIdentityUri(uris[0]));
+  identity.cluster_id = cluster_id;
+  return identity;
 }
 
 ChainExpiration GetChainExpiration(const STACK_OF(X509) * chain) {

@@ -11,6 +11,7 @@ from harness.stored_cluster import get_archive, replace_stored_state
 from testbed.client import (
     OpenError, Volume, describe_page, make_page, try_open_writer, write_and_close, write_pages)
 from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.fixtures import load_fixture
 from testbed.loads import finish_verified_load, start_verified_load
 from testbed.metadata import back_up_metadata, replace_etcd, restore_metadata
 from testbed.nbd_client import connect_nbd, make_buffer, poll_handle, start_nbd_server
@@ -89,8 +90,8 @@ def start_stored_cluster(version, disk_count):
 
 
 def test_credential_opens_equal_volume_id_of_other_cluster():
-    """K52: two clusters have volumes from before release 0.2.0, and share an authority. A reader of
-    the first names the second's controller. Control: each keeps its own authority."""
+    """K52: two copies of one cluster, which have the same ID, share an authority. A reader of the
+    first names the second's controller. Control: each keeps its own authority."""
     first, second = start_stored_cluster(3, disk_count=2), start_stored_cluster(1, disk_count=1)
     bundle = first.root / "reader"
     first.run("credentials", "issue", "--role", "reader", "--volume", "blocks", "--output", bundle)
@@ -105,6 +106,34 @@ def test_credential_opens_equal_volume_id_of_other_cluster():
         status = Volume("blocks", config=config, timeout_s=10).read_range(0, PAGE_SIZE)[0]
     except OpenError as error:
         status = str(error)
+    check_outcome(status != "ok", f"expected a refusal from the other cluster; got {status}")
+
+
+def test_credential_for_old_volume_names_its_cluster():
+    """K52: two clusters of release 0.1.0 have a volume with ID 2, and one authority signs a
+    reader for each. Both name the second's controller. Control: the first's is for ID 1."""
+    first = load_fixture("completed-resize", "--log-size", "4MiB")
+    first.start_node("controller-1")
+    second = start_stored_cluster(1, disk_count=1)
+    name = next(volume["name"] for volume in second.get_report("volume", "list")["volumes"]
+                if volume["volume_id"] == 2)
+    directory = second.directory / "credentials"
+
+    def read_with_credential(cluster, volume_name):
+        bundle = cluster.root / "reader"
+        cluster.run("credentials", "issue", "--dir", directory, "--role", "reader", "--volume",
+                    volume_name, "--output", bundle)
+        second.run("credentials", "rotate", bundle)
+        config = bundle / "client.toml"
+        config.write_text(re.sub(r"(?m)^cluster_id = .*", "", config.read_text()).replace(
+            first.get_node("controller-1").address, second.get_node("controller-1").address))
+        try:
+            return Volume(name, config=config, timeout_s=10).read_range(0, PAGE_SIZE)[0]
+        except OpenError as error:
+            return str(error)
+
+    assert read_with_credential(second, name) == "ok"
+    status = read_with_credential(first, "db" if IS_CONTROL else "other")
     check_outcome(status != "ok", f"expected a refusal from the other cluster; got {status}")
 
 
