@@ -15,6 +15,11 @@ bool RangeSet::Contains(ByteRange range) const {
   return range.empty() || (found != ranges_.end() && found->Intersect(range) == range);
 }
 
+bool RangeSet::Overlaps(ByteRange range) const {
+  const auto found = std::ranges::upper_bound(ranges_, range.offset, {}, &ByteRange::end);
+  return found != ranges_.end() && found->Overlaps(range);
+}
+
 void RangeSet::Insert(ByteRange range) {
   if (range.empty()) return;
   const auto first = std::ranges::lower_bound(ranges_, range.offset, {}, &ByteRange::end);

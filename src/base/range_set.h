@@ -17,6 +17,7 @@ class RangeSet {
   // Ascending, with a gap between any two.
   const std::vector<ByteRange>& GetRanges() const { return ranges_; }
   bool Contains(ByteRange range) const;
+  bool Overlaps(ByteRange range) const;
 
   void Insert(ByteRange range);
   void Erase(ByteRange range);

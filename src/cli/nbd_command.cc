@@ -89,6 +89,7 @@ Status RunNbd(const GlobalOptions& global, NbdOptions options) {
   DaemonProcess process;
   StartLogThread();
   IoThread& thread = client->GetIoThread();
+  thread.RunAndWait([&] { options.server.cluster_id = client->GetClient().GetClusterId(); });
   Status status = ServeUntilTerminated(process, thread, *volume, *socket, options.server);
   thread.RunAndWait([&] { volume.reset(); });
   return status;

@@ -12,6 +12,8 @@ constexpr Duration kMaxPeerSilence = 2 * kKeepaliveInterval;
 // Beyond this count, a connection's foreign writes are merged into one that overlaps everything.
 constexpr size_t kMaxForeignWriteCount = 16384;
 constexpr size_t kForeignWritesPerRemoval = 256;
+// Beyond this count, the smallest gaps between a connection's successor ranges are filled.
+constexpr size_t kMaxSuccessorRangeCount = 1024;
 
 void RemoveOutlivedWrites(ConnectionOrder::Connection& connection) {
   if (connection.is_superseded) return;
@@ -62,6 +64,32 @@ Task<std::shared_ptr<void>> ConnectionOrder::WaitForPredecessors(Connection& wri
     }
   }
   co_return token;
+}
+
+Status ConnectionOrder::AdmitWrite(Connection& writer, ByteRange range) {
+  if (writer.successor_ranges.Overlaps(range)) {
+    return {StatusCode::kFenced,
+            "the write at offset {} may overlap a write of a later client; reconnect to take over",
+            range.offset};
+  }
+  // The delayed first write of a client that has ended or was cut off does not take over.
+  if (writer.client_epoch == 0 && !writer.is_superseded && !writer.stream.IsClosed()) {
+    latest_client_ = writer.client;
+    ++latest_client_epoch_;
+    for (Connection* connection : connections_) {
+      if (connection->client_epoch == 0 && connection->client.Matches(writer.client)) {
+        connection->client_epoch = latest_client_epoch_;
+      }
+    }
+  }
+  for (Connection* other : connections_) {
+    if (other->client_epoch == 0 || other->client_epoch >= writer.client_epoch) continue;
+    other->successor_ranges.Insert(range);
+    if (other->successor_ranges.GetRanges().size() > kMaxSuccessorRangeCount) {
+      other->successor_ranges.Coarsen(kMaxSuccessorRangeCount / 2);
+    }
+  }
+  return {};
 }
 
 void ConnectionOrder::PollHangups() {

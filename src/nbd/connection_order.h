@@ -8,19 +8,22 @@
 #include <vector>
 
 #include "base/byte_range.h"
+#include "base/range_set.h"
 #include "io/clock.h"
 #include "nbd/socket_stream.h"
 
 namespace cleat::nbd {
 
 // Keeps a write that a client sent before it ended from overwriting a later write of another
-// connection. NBD has no client identity, so there are three rules:
+// connection. NBD has no client identity, so there are four rules:
 //  1. A write waits for the unread requests of connections that hung up earlier. They cannot be
 //     dropped, because NBD_CMD_DISC may follow them. It also waits for silent TCP peers.
 //  2. A connection that delays a write for kPredecessorTimeout is superseded: it may no longer
 //     overwrite what other connections write.
 //  3. A TCP hangup can be delayed behind data. So a TCP connection overwrites another's write only
 //     if its peer has acknowledged a byte that was sent after that write.
+//  4. A paused client cannot be told from an idle one. So a connection never overwrites what a
+//     client with a later first write has written.
 // "Write" includes discards. Loop thread only.
 class ConnectionOrder {
  public:
@@ -41,6 +44,9 @@ class ConnectionOrder {
 
     SocketStream& stream;
     const Task<>& sender;  // Runs while replies are being sent.
+    ClientIdentity client;
+    uint64_t client_epoch = 0;  // Higher for a later client. Zero until the client has written.
+    RangeSet successor_ranges;  // Includes all that clients with a higher epoch have written.
     bool is_receiving = true;
     bool has_written = false;
     bool is_superseded = false;
@@ -52,12 +58,15 @@ class ConnectionOrder {
 
   // Keep the result for as long as `connection` can issue writes.
   [[nodiscard]] auto Register(Connection& connection) {
+    if (connection.client.Matches(latest_client_)) connection.client_epoch = latest_client_epoch_;
     const auto entry = connections_.insert(connections_.end(), &connection);
     return absl::Cleanup([this, entry] { connections_.erase(entry); });
   }
   // Await this right before a write of `writer` to `range` takes its position in the WriteOrder.
   // Keep the token until the write has a result.
   Task<std::shared_ptr<void>> WaitForPredecessors(Connection& writer, ByteRange range);
+  // Applies rule 4. Call it right before the write is issued to the volume.
+  Status AdmitWrite(Connection& writer, ByteRange range);
   // Ranks the hangups that have occurred. Call it before the server itself shuts sockets down.
   void PollHangups();
 
@@ -68,6 +77,8 @@ class ConnectionOrder {
   Clock& clock_;
   std::list<Connection*> connections_;  // Oldest first.
   uint64_t hangup_count_ = 0;
+  ClientIdentity latest_client_;
+  uint64_t latest_client_epoch_ = 0;
 };
 
 }  // namespace cleat::nbd

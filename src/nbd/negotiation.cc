@@ -79,6 +79,9 @@ Result<Negotiation::Step> Negotiation::HandleOption(std::string_view data) {
 Result<Negotiation::Step> Negotiation::HandleExportName(std::string_view name) const {
   if (IsTlsMissing()) return Status(StatusCode::kPermissionDenied, "the client did not start TLS");
   if (!IsExportName(name)) return Status(StatusCode::kNotFound, "unknown export name");
+  if (!export_.unavailability_cause.empty()) {
+    return Status(StatusCode::kUnavailable, "{}", export_.unavailability_cause);
+  }
   std::string reply = EncodeSizeAndFlags();
   if (!omits_padding_) reply.append(kExportNamePaddingBytes, '\0');
   return Step{Action::kStartTransmission, std::move(reply)};
@@ -105,6 +108,9 @@ Negotiation::Step Negotiation::HandleInfoOrGo(std::string_view data) const {
   const size_t request_count = ConsumeField<uint16_t>(data);
   if (data.size() != request_count * sizeof(InfoType)) return MakeMalformedStep();
   if (!IsExportName(*name)) return MakeUnknownExportStep();
+  if (!export_.unavailability_cause.empty()) {
+    return MakeErrorStep(ReplyType::kErrorShutdown, export_.unavailability_cause);
+  }
   const std::string block_sizes =
       EncodeFields(InfoType::kBlockSize, /*minimum*/ uint32_t{1},
                    /*preferred*/ uint32_t{kBlockBytes},

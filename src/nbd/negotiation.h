@@ -14,6 +14,8 @@ struct ExportInfo {
   uint64_t size_bytes = 0;
   bool read_only = false;
   uint64_t max_payload_bytes = kMaxRequestBytes;
+  // If not empty, why the export cannot be selected at present.
+  std::string unavailability_cause;
   // The extensions that the client has asked for.
   bool has_structured_replies = false;
   bool has_block_status = false;

@@ -68,6 +68,7 @@ enum class ReplyType : uint32_t {
   kErrorInvalid = 0x80000003,
   kErrorTlsRequired = 0x80000005,
   kErrorUnknownExport = 0x80000006,
+  kErrorShutdown = 0x80000007,
 };
 
 enum class InfoType : uint16_t { kExport = 0, kName = 1, kBlockSize = 3 };

@@ -72,10 +72,10 @@ Task<> Server::Serve(Session& session) {
   Status status = export_info.status();
   if (status.ok()) {
     session.is_negotiated = true;
-    Transmission transmission(thread_.GetRuntime(), *session.stream, volume_, write_order_,
-                              connection_order_, *export_info, [this](const Status& failure) {
-                                LogWarning(failure.WithContext("a request failed"));
-                              });
+    Transmission transmission(
+        thread_.GetRuntime(), *session.stream, volume_, write_order_, connection_order_,
+        session.client, *export_info,
+        [this](const Status& failure) { LogWarning(failure.WithContext("a request failed")); });
     status = co_await transmission.Run();
   }
   if (session.is_negotiated || status.code() == StatusCode::kCancelled) {
@@ -99,6 +99,11 @@ Task<Result<ExportInfo>> Server::Negotiate(Session& session) {
     std::string input(negotiation.GetExpectedBytes(), '\0');
     CLEAT_CO_RETURN_IF_ERROR(co_await stream.Receive(input));
     CLEAT_CO_ASSIGN_OR_RETURN(Negotiation::Step step, negotiation.Consume(input));
+    // After the last reply, a client may pass its socket to the kernel and exit.
+    if (step.action == Negotiation::Action::kStartTransmission &&
+        !negotiation.GetExport().read_only) {
+      session.client = co_await stream.IdentifyPeer();
+    }
     CLEAT_CO_RETURN_IF_ERROR(co_await stream.SendBytes(std::move(step.reply)));
     if (step.action == Negotiation::Action::kStartTransmission) co_return negotiation.GetExport();
     if (step.action == Negotiation::Action::kClose) co_return Status(StatusCode::kCancelled);
@@ -147,16 +152,20 @@ Task<Result<ExportInfo>> Server::GetExportFor(PeerIdentity peer) {
     co_return Status(StatusCode::kPermissionDenied,
                      "the credential is not an administrator's, a writer's or a reader's");
   }
+  CLEAT_CO_RETURN_IF_ERROR(CheckSameCluster(peer.cluster_id, options_.cluster_id));
   CLEAT_CO_RETURN_IF_ERROR(CheckVolumeAccess(peer, volume_.GetId()));
-  // Without a controller, a new connection gets the last known size before its handshake times out.
+  // Without a controller, a new connection gets the cause before its handshake times out.
   const Duration timeout = std::min(kSizeRefreshTimeout, options_.handshake_timeout * 4 / 5);
-  if (const Status status = co_await volume_.RefreshSize(timeout); !status.ok()) {
-    LogWarning(status.WithContext("cannot refresh the volume's size"));
-  }
+  const Status status =
+      (co_await volume_.RefreshSize(timeout)).WithContext("cannot confirm the volume's size");
+  if (!status.ok()) LogWarning(status);
+  // A fenced server answers each request with EPERM, which tells a client not to retry.
+  const bool is_available = status.ok() || status.code() == StatusCode::kFenced;
   co_return ExportInfo{.name = options_.export_name,
                        .size_bytes = volume_.GetSizeBytes(),
                        .read_only = volume_.GetWriterEpoch() == 0 || !kWriters.Contains(peer.role),
-                       .max_payload_bytes = AlignDown(volume_.GetMaxWriteBytes(), kBlockBytes)};
+                       .max_payload_bytes = AlignDown(volume_.GetMaxWriteBytes(), kBlockBytes),
+                       .unavailability_cause = is_available ? "" : std::string(status.message())};
 }
 
 void Server::LogWarning(const Status& status) {

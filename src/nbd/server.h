@@ -16,6 +16,7 @@ namespace cleat::nbd {
 
 struct ServerOptions {
   std::string export_name;
+  uint64_t cluster_id = 0;  // The volume's.
   // If set, a client must start TLS and prove a credential for the volume.
   std::shared_ptr<TlsContext> tls;
   // Required with `tls`. Fails with kPermissionDenied if the credential with this ID is revoked.
@@ -40,6 +41,7 @@ class Server {
   struct Session {
     std::optional<SocketStream> stream;  // Empty once `task` is done.
     bool is_negotiated = false;
+    ClientIdentity client;
     Task<> credential_monitor;
     Task<> task;
   };

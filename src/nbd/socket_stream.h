@@ -11,6 +11,7 @@
 #include "io/tls/tls_context.h"
 #include "io/tls/tls_stream.h"
 #include "io/unique_fd.h"
+#include "nbd/client_identity.h"
 
 namespace cleat::nbd {
 
@@ -54,6 +55,9 @@ class SocketStream {
   bool IsTcp() const { return is_tcp_; }
   // The peer's IP address. Empty for a Unix socket.
   const std::string& GetPeerHost() const { return peer_host_; }
+  Task<ClientIdentity> IdentifyPeer() {
+    return IdentifyClient(thread_.GetRuntime().clock, fd_.get(), peer_host_);
+  }
   int64_t GetSentBytes() const { return sent_bytes_; }
   // How many of those the peer's TCP has acknowledged. A closed socket acknowledges none. TCP only.
   int64_t GetAcknowledgedBytes() const;

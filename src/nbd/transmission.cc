@@ -40,14 +40,16 @@ uint64_t GetBufferBytes(const Request& request) {
 
 Transmission::Transmission(Runtime& runtime, SocketStream& stream, Volume& volume,
                            WriteOrder& write_order, ConnectionOrder& connection_order,
-                           ExportInfo export_info, Callback<void(const Status&)> log_failure)
+                           ClientIdentity client, ExportInfo export_info,
+                           Callback<void(const Status&)> log_failure)
     : runtime_(runtime),
       stream_(stream),
       volume_(volume),
       write_order_(write_order),
       connection_order_(connection_order),
       export_(std::move(export_info)),
-      log_failure_(std::move(log_failure)) {}
+      log_failure_(std::move(log_failure)),
+      connection_{stream_, sender_, std::move(client)} {}
 
 Task<Status> Transmission::Run() {
   std::optional<decltype(connection_order_.Register(connection_))> registration;
@@ -165,6 +167,9 @@ Task<> Transmission::Execute(Request request, Buffer payload, uint32_t payload_c
 
 Task<Status> Transmission::IssueModification(const Request& request, Buffer payload,
                                              uint32_t payload_crc) {
+  if (Status status = connection_order_.AdmitWrite(connection_, request.range); !status.ok()) {
+    return MakeCompletedTask(std::move(status));
+  }
   if (request.type == CommandType::kWrite) {
     return WritePayload(request, std::move(payload), payload_crc);
   }

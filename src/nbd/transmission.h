@@ -29,7 +29,7 @@ class Transmission {
   // All connections share `write_order` and `connection_order`. `log_failure` receives the cause of
   // each failed request.
   Transmission(Runtime& runtime, SocketStream& stream, Volume& volume, WriteOrder& write_order,
-               ConnectionOrder& connection_order, ExportInfo export_info,
+               ConnectionOrder& connection_order, ClientIdentity client, ExportInfo export_info,
                Callback<void(const Status&)> log_failure);
 
   // Completes after NBD_CMD_DISC or a connection error, once every request has completed. So a
@@ -76,7 +76,7 @@ class Transmission {
   size_t queued_prefix_bytes_ = 0;  // The next reply omits them.
   Status send_status_;
   Task<> sender_;
-  ConnectionOrder::Connection connection_{stream_, sender_};
+  ConnectionOrder::Connection connection_;
   TaskGroup requests_;
 };
 

@@ -204,6 +204,36 @@ def test_fio_verifies(server: NbdServer) -> None:
                 "--offset_increment=10G", "--verify=crc32c", "--verify_state_save=0")
 
 
+@pytest.mark.parametrize("transport", ["unix", "tcp"])
+def test_earlier_client_never_overwrites_a_later_one(shared_cluster: Cluster, volume: str,
+                                                     transport: str) -> None:
+    flags = ["--listen", "127.0.0.1:0", "--plaintext"] if transport == "tcp" else []
+    with serve_nbd(shared_cluster.config, volume, *flags) as server:
+        older, active = server.connect(), server.connect()
+        active.pwrite(b"old", 0)
+        newer = server.connect()
+        run_program("qemu-io", "-f", "raw", server.get_uri(), "-c", "write -P 7 0 4k")
+        for handle in (older, active, newer):
+            assert get_error_name(lambda: handle.pwrite(b"old", 4095)) == "EPERM"
+            assert get_error_name(lambda: handle.trim(MIB, 0)) == "EPERM"
+            assert get_error_name(lambda: handle.zero(MIB, 0, nbd.CMD_FLAG_NO_HOLE)) == "EPERM"
+            assert handle.pread(4098, 0) == b"\7" * 4096 + bytes(2)
+        active.pwrite(b"disjoint", MIB)
+        reconnected = server.connect()
+        reconnected.pwrite(b"new", 0)
+        assert reconnected.pread(4, 0) == b"new\7"
+
+
+@pytest.mark.parametrize("transport", ["unix", "tcp"])
+def test_forked_jobs_overwrite_each_other(shared_cluster: Cluster, volume: str,
+                                          transport: str) -> None:
+    flags = ["--listen", "127.0.0.1:0", "--plaintext"] if transport == "tcp" else []
+    with serve_nbd(shared_cluster.config, volume, *flags) as server:
+        run_program("fio", "--name=shared", "--ioengine=nbd", f"--uri={server.get_uri()}",
+                    "--rw=randwrite", "--bs=4k", "--size=64k", "--time_based", "--runtime=2",
+                    "--numjobs=3")
+
+
 def test_read_only_server_fences_nobody(shared_cluster: Cluster, volume: str,
                                         server: NbdServer) -> None:
     with serve_nbd(shared_cluster.config, volume, "--read-only") as reader:

@@ -3,15 +3,17 @@
 import subprocess
 import time
 
+import nbd
 import pytest
 
 from testbed.client import describe_page, make_page
 from testbed.cluster import start_cluster
 from testbed.mounts import create_file_system, start_mount, write_and_sync
-from testbed.nbd_client import NBD_PORT, connect_nbd, export_over_tcp
+from testbed.nbd_client import NBD_PORT, connect_nbd, export_over_tcp, export_volume
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import get_program, pause_processes, resume_processes, start_python
-from testbed.units import PAGE_SIZE
+from testbed.timing import poll_until
+from testbed.units import GIB, PAGE_SIZE
 
 MAX_TRIAL_COUNTS = {"signal": 100, "before-reply": 20}
 
@@ -33,6 +35,13 @@ client, server = listener.accept()[0], socket.create_connection(("127.0.0.1", in
 while data := (source := select.select([client, server], [], [])[0][0]).recv(1 << 20):
     (server if source is client else client).sendall(data)
 sys.stdin.readline()
+"""
+# All clients reach the server through this one process.
+SHARED_PROXY_SOURCE = """
+import signal, sys
+from testbed.proxy import TcpProxy
+print(TcpProxy(int(sys.argv[1])).address)
+signal.pause()
 """
 
 
@@ -76,17 +85,20 @@ def test_resumed_mount_returns_stale_attributes(variant):
                   in {trial_count} trials""")
 
 
-@pytest.mark.parametrize("variant", ["client", "proxy"])
+@pytest.mark.parametrize("variant", ["client", "proxy", "shared-proxy"])
 def test_resumed_nbd_peer_overwrites_successor(variant):
     """K725: an NBD client, or its proxy, is paused with a write still to send. With `proxy`, the
     client is then killed. Another client writes that page, and the paused process resumes. Control:
-    that process is killed instead."""
+    that process is killed instead. With `shared-proxy`, both clients use one running proxy."""
     cluster = start_cluster("--controllers", "1")
     cluster.create_volume()
     uri = client_uri = export_over_tcp(cluster)
     if variant == "proxy":
         proxy = start_python(PROXY_SOURCE, NBD_PORT)
         client_uri = f"nbd://{proxy.stdout.readline().strip()}"
+    elif variant == "shared-proxy":
+        proxy = start_python(SHARED_PROXY_SOURCE, NBD_PORT)
+        uri = client_uri = f"nbd://{proxy.stdout.readline().strip()}"
     client = start_python(NBD_CLIENT_SOURCE, client_uri)
     client.stdin.write("first\n")
     assert client.stdout.readline().strip() == "ok"
@@ -107,3 +119,25 @@ def test_resumed_nbd_peer_overwrites_successor(variant):
     data = bytes(successor.pread(PAGE_SIZE, 0))
     check_outcome(data == make_page("successor"),
                   f"expected the page 'successor'; got {describe_page(data)}")
+
+
+def test_nbd_exports_old_size_without_controller():
+    """K725: a volume is resized, and the only controller is paused. An NBD client connects, and
+    does so again after the controller has resumed. Control: no pause."""
+    cluster = start_cluster("--controllers", "1")
+    cluster.create_volume()
+    uri = export_volume(cluster)
+    cluster.run("volume", "resize", "db", "--size", "20GiB")
+    pids = [] if IS_CONTROL else [cluster.get_pid("controller-1")]
+
+    def try_get_size_gib():
+        try:
+            return connect_nbd(uri).get_size() // GIB
+        except nbd.Error:
+            return None
+
+    pause_processes(pids)
+    size_gib = try_get_size_gib()
+    resume_processes(pids)
+    assert poll_until(lambda: try_get_size_gib() == 20)
+    check_outcome(size_gib in (None, 20), f"expected a refusal or 20 GiB; got {size_gib} GiB")

@@ -18,7 +18,7 @@ class TransmissionTest : public testing::Test {
     Gateway(IoThread& thread, UniqueFd fd)
         : stream(thread, std::move(fd)),
           connection_order(thread.GetRuntime().clock),
-          transmission(thread.GetRuntime(), stream, volume, write_order, connection_order,
+          transmission(thread.GetRuntime(), stream, volume, write_order, connection_order, {},
                        {.size_bytes = volume.GetSizeBytes()}, [](const Status&) {}) {}
 
     PendingVolume volume;

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <string>
+
+#include "io/clock.h"
+
+namespace cleat::nbd {
+
+// What the kernel knows of a connection's client. NBD itself has no client identity.
+struct ClientIdentity {
+  // Compares the processes if both are known, and otherwise the hosts.
+  bool Matches(const ClientIdentity& other) const {
+    if (pid == 0 || other.pid == 0) return host == other.host;
+    return pid == other.pid && is_worker == other.is_worker;
+  }
+
+  std::string host;  // Empty for a Unix socket.
+  pid_t pid = 0;     // Zero if the process is on another host, or hidden from this one.
+  // The processes that one program forks, such as the jobs of fio, are one client. `pid` is then
+  // their parent's.
+  bool is_worker = false;
+};
+
+// Identifies the peer of the socket `fd`, whose address is `host`. The peer must still have its
+// descriptor. The search of /proc runs on another thread.
+Task<ClientIdentity> IdentifyClient(Clock& clock, int fd, std::string host);
+
+}  // namespace cleat::nbd
