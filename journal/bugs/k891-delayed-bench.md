@@ -6,8 +6,8 @@
 
 **Fix.** It repeats the check of the data through the writer's handle, before its first write.
 
-**What remains (K892).** That open still fences the later writer, because the C API has no conditional open. A clone that has had no writer passes the check if its data is outside the working set.
+**What remained, until [K892](k892-bench-overwrites-clone.md).** That open still fences the later writer, because the C API has no conditional open. A clone that has had no writer passes the check if its data is outside the working set.
 
 **Cost.** A second scan of the working set, for a volume without the marker.
 
-**Tests.** `test_delayed_bench_overwrites_later_data`. `test_bench_overwrites_clone` is the expected failure of K892.
+**Tests.** `test_delayed_bench_overwrites_later_data`.

@@ -15,6 +15,7 @@
 #include "cli/monitoring/volume_monitor.h"
 #include "cli/pinned_volume_opener.h"
 #include "cli/report.h"
+#include "client/allocated_blocks.h"
 #include "client/client_thread.h"
 #include "fs/journal_reader.h"
 #include "fs/maintenance.h"
@@ -61,19 +62,6 @@ Result<VolumeId> CheckSuperblock(ClientThread& client, const std::string& name) 
     return cleatfs::ReadSuperblock(volume, kDefaultRequestTimeout);
   }));
   return id;
-}
-
-Task<Result<bool>> HasAllocatedBlocks(Clock& clock, Volume& volume) {
-  for (uint64_t offset = 0; offset < volume.GetSizeBytes();) {
-    const auto range = ByteRange::FromBounds(offset, volume.GetSizeBytes());
-    CLEAT_CO_ASSIGN_OR_RETURN(
-        const LeadingRun run,
-        co_await CancelAfterTimeout(clock, volume.FindLeadingRun(range), kDefaultRequestTimeout,
-                                    "the search for data"));
-    if (!run.is_hole) co_return true;
-    offset += run.length;
-  }
-  co_return false;
 }
 
 // A clone has data before its first writer, and its record does not say that it is one.

@@ -9,6 +9,10 @@
 
 #include "base/byte_range.h"
 #include "cli/bench/workload.h"
+#include "client/client.h"
+
+struct cleat_client;
+struct cleat_volume;
 
 namespace cleat::bench {
 
@@ -35,6 +39,12 @@ class Backend {
   // Handles with the same `client_index` share an I/O thread and connections.
   virtual Result<OpenedVolume> Open(const std::string& name, size_t client_index,
                                     bool is_writer) = 0;
+  // As Open for client 0. Only a Cleat volume has an ID and a writer epoch to compare.
+  virtual Result<OpenedVolume> OpenWriter(const std::string& name, OpenCondition /*condition*/) {
+    return Open(name, 0, /*is_writer=*/true);
+  }
+  // Returns false if the storage cannot tell.
+  virtual Result<bool> HasAllocatedBlocks(const std::string& /*name*/) { return false; }
   virtual void Close(Handle handle) = 0;
   // A write's `data` is copied. A read's is filled by the Poll call that returns its completion.
   virtual Status Submit(Handle handle, Operation operation, ByteRange range, char* data,
@@ -46,8 +56,16 @@ class Backend {
 // Called once in each worker process.
 using BackendFactory = std::function<Result<std::unique_ptr<Backend>>()>;
 
-// Uses only the public C API. `timeout` applies to each request.
+// What the C API does not offer. Null in a program that links to the shared library.
+struct InternalCalls {
+  Result<cleat_volume*> (*open_writer)(cleat_client&, const std::string& name, Duration timeout,
+                                       OpenCondition) = nullptr;
+  Result<bool> (*has_allocated_blocks)(cleat_client&, const std::string& name,
+                                       Duration timeout) = nullptr;
+};
+
+// Uses only the public C API and `calls`. `timeout` applies to each request.
 Result<std::unique_ptr<Backend>> CreateCleatBackend(const std::filesystem::path& config_path,
-                                                    Duration timeout);
+                                                    Duration timeout, InternalCalls calls = {});
 
 }  // namespace cleat::bench

@@ -5,6 +5,9 @@
 #include "cli/bench/benchmark.h"
 #include "cli/bench/report.h"
 #include "cli/command.h"
+#include "client/allocated_blocks.h"
+#include "client/api/c_api_support.h"
+#include "client/client_thread.h"
 #include "rpc/admin_methods.h"
 
 namespace cleat::bench {
@@ -37,11 +40,30 @@ void AddOverride(Command command, BenchArguments& arguments, const std::string& 
   });
 }
 
-Result<bool> HasHadWriter(const GlobalOptions& global, const std::string& volume_name) {
+Result<OpenCondition> FetchOpenCondition(const GlobalOptions& global,
+                                         const std::string& volume_name) {
   proto::GetVolumeRequest request;
   request.set_name(volume_name);
   CLEAT_ASSIGN_OR_RETURN(const proto::VolumeInfo info, CallController(global, kGetVolume, request));
-  return info.volume().writer_epoch() != 0;
+  return OpenCondition{{info.volume().volume_id()}, info.volume().writer_epoch()};
+}
+
+Result<cleat_volume*> OpenWriterConditionally(cleat_client& client, const std::string& name,
+                                              Duration timeout, OpenCondition condition) {
+  CLEAT_ASSIGN_OR_RETURN(auto volume, GetClientThread(client).OpenVolume(name, AccessMode::kWriter,
+                                                                         timeout, condition));
+  return MakeVolumeHandle(client, std::move(volume), timeout);
+}
+
+Result<bool> SearchAllocatedBlocks(cleat_client& client, const std::string& name,
+                                   Duration timeout) {
+  CLEAT_ASSIGN_OR_RETURN(auto volume,
+                         GetClientThread(client).OpenVolume(name, AccessMode::kReader, timeout));
+  IoThread& thread = GetClientThread(client).GetIoThread();
+  Result<bool> result = RunTaskAndWait(
+      thread, [&] { return HasAllocatedBlocks(thread.GetRuntime().clock, *volume); });
+  thread.RunAndWait([&] { volume.reset(); });
+  return result;
 }
 
 Status RunBench(const GlobalOptions& global, BenchArguments& arguments) {
@@ -56,10 +78,12 @@ Status RunBench(const GlobalOptions& global, BenchArguments& arguments) {
   if (options.generator.seed == 0) options.generator.seed = std::random_device()();
   if (arguments.include_histograms) options.generator.timeline_interval = 1s;
   options.report_phase = [](std::string_view phase) { fmt::print(stderr, "phase: {}\n", phase); };
-  options.has_had_writer = std::bind_front(HasHadWriter, global);
+  options.fetch_open_condition = std::bind_front(FetchOpenCondition, global);
 
   CLEAT_ASSIGN_OR_RETURN(const Measurement measurement, RunBenchmark(options, [&] {
-                           return CreateCleatBackend(global.config, arguments.request_timeout);
+                           return CreateCleatBackend(
+                               global.config, arguments.request_timeout,
+                               {OpenWriterConditionally, SearchAllocatedBlocks});
                          }));
   const nlohmann::ordered_json report =
       MakeReport(options, measurement, arguments.include_histograms);

@@ -18,9 +18,9 @@ struct BenchmarkOptions {
   Workload workload;
   GeneratorOptions generator;
   bool overwrite = false;
-  // Whether a writer has ever opened the named volume. Called in the worker processes.
-  std::function<Result<bool>(const std::string&)> has_had_writer = [](const auto&) {
-    return false;
+  // Returns the present ID and writer epoch of the named volume. Called in the worker processes.
+  std::function<Result<OpenCondition>(const std::string&)> fetch_open_condition = [](const auto&) {
+    return OpenCondition();
   };
   uint64_t start_unix_seconds = 0;  // The warm-up begins no earlier.
   // Receives "inspect", "prepare", "warm-up", "measure" and "read-back" as each phase begins.

@@ -27,8 +27,9 @@ int64_t ToMicroseconds(Duration duration) {
 
 class CleatBackend final : public Backend {
  public:
-  CleatBackend(std::filesystem::path config_path, Duration timeout, cleat_queue* queue)
-      : config_path_(std::move(config_path)), timeout_(timeout), queue_(queue) {}
+  CleatBackend(std::filesystem::path config_path, Duration timeout, InternalCalls calls,
+               cleat_queue* queue)
+      : config_path_(std::move(config_path)), timeout_(timeout), calls_(calls), queue_(queue) {}
 
   Result<OpenedVolume> Open(const std::string& name, size_t client_index, bool is_writer) override {
     CLEAT_ASSIGN_OR_RETURN(cleat_client * client, GetClient(client_index));
@@ -36,10 +37,21 @@ class CleatBackend final : public Backend {
     CLEAT_RETURN_IF_ERROR(ConvertStatus(
         cleat_open(client, name.c_str(), is_writer ? CLEAT_OPEN_WRITER : CLEAT_OPEN_READER,
                    ToMicroseconds(timeout_), &volume)));
-    OpenedVolume opened{.handle = volumes_.size()};
-    volumes_.emplace_back(volume);
-    CLEAT_RETURN_IF_ERROR(ConvertStatus(cleat_get_size(volume, &opened.size_bytes)));
-    return opened;
+    return AddVolume(volume);
+  }
+
+  Result<OpenedVolume> OpenWriter(const std::string& name, OpenCondition condition) override {
+    if (calls_.open_writer == nullptr) return Backend::OpenWriter(name, condition);
+    CLEAT_ASSIGN_OR_RETURN(cleat_client * client, GetClient(0));
+    CLEAT_ASSIGN_OR_RETURN(cleat_volume * volume,
+                           calls_.open_writer(*client, name, timeout_, condition));
+    return AddVolume(volume);
+  }
+
+  Result<bool> HasAllocatedBlocks(const std::string& name) override {
+    if (calls_.has_allocated_blocks == nullptr) return false;
+    CLEAT_ASSIGN_OR_RETURN(cleat_client * client, GetClient(0));
+    return calls_.has_allocated_blocks(*client, name, timeout_);
   }
 
   void Close(Handle handle) override { volumes_[handle].reset(); }
@@ -72,6 +84,13 @@ class CleatBackend final : public Backend {
   }
 
  private:
+  Result<OpenedVolume> AddVolume(cleat_volume* volume) {
+    OpenedVolume opened{.handle = volumes_.size()};
+    volumes_.emplace_back(volume);
+    CLEAT_RETURN_IF_ERROR(ConvertStatus(cleat_get_size(volume, &opened.size_bytes)));
+    return opened;
+  }
+
   Result<cleat_client*> GetClient(size_t index) {
     auto& owner = clients_[index];
     if (owner == nullptr) {
@@ -85,6 +104,7 @@ class CleatBackend final : public Backend {
 
   std::filesystem::path config_path_;
   Duration timeout_;
+  InternalCalls calls_;
   Owner<cleat_queue, &cleat_destroy_queue> queue_;
   std::map<size_t, Owner<cleat_client, &cleat_disconnect>> clients_;
   std::vector<Owner<cleat_volume, &cleat_close>> volumes_;
@@ -93,10 +113,10 @@ class CleatBackend final : public Backend {
 }  // namespace
 
 Result<std::unique_ptr<Backend>> CreateCleatBackend(const std::filesystem::path& config_path,
-                                                    Duration timeout) {
+                                                    Duration timeout, InternalCalls calls) {
   cleat_queue* queue = nullptr;
   CLEAT_RETURN_IF_ERROR(ConvertStatus(cleat_create_queue(kMaxOutstandingRequests, &queue)));
-  return std::make_unique<CleatBackend>(config_path, timeout, queue);
+  return std::make_unique<CleatBackend>(config_path, timeout, calls, queue);
 }
 
 }  // namespace cleat::bench

@@ -18,6 +18,7 @@ struct TestedVolume {
   size_t index = 0;  // Among the volumes of all workers.
   Layout layout;
   VolumeModel model;
+  OpenCondition open_condition;  // Holds while the result of the inspection does.
   Backend::Handle writer = 0;
   std::vector<Backend::Handle> readers;
 };

@@ -69,38 +69,40 @@ Status Worker::TransferMarker(Backend::Handle handle, Operation operation, std::
   return completions.front().status;
 }
 
-Result<bool> Worker::CheckVolumeIsDisposable(TestedVolume& volume, Backend::Handle handle) {
-  std::string header(kMarkerRange.length, '\0');
-  CLEAT_RETURN_IF_ERROR(TransferMarker(handle, Operation::kRead, header));
-  if (header == MakeMarker()) return true;
-  if (FindPatternMismatch(kZeroKey, 0, header) == header.size()) {
-    // The model still describes an all-zero volume, so any other byte is a mismatch.
-    Measurement scan;
-    VerifyingQueue queue(*backend_, scan);
-    SubmitWorkingSet(queue, volume, handle, Operation::kRead,
-                     [&scan] { return scan.mismatch_count + scan.error_count > 0; });
-    queue.Drain();
-    if (scan.mismatch_count == 0) {
-      CLEAT_RETURN_IF_ERROR(GetRequestError(scan));
-      return false;
-    }
-  }
-  return Status(StatusCode::kConflict,
-                "it holds data that `cleat bench` did not write; use a new volume, or pass "
-                "--overwrite to destroy the data and fence the volume's writer");
+Result<bool> Worker::HasForeignData(TestedVolume& volume, Backend::Handle handle) {
+  CLEAT_ASSIGN_OR_RETURN(const bool is_allocated, backend_->HasAllocatedBlocks(volume.name));
+  if (is_allocated) return true;
+  // The model still describes an all-zero volume, so any other byte is a mismatch.
+  Measurement scan;
+  VerifyingQueue queue(*backend_, scan);
+  SubmitWorkingSet(queue, volume, handle, Operation::kRead,
+                   [&scan] { return scan.mismatch_count + scan.error_count > 0; });
+  queue.Drain();
+  if (scan.mismatch_count > 0) return true;
+  CLEAT_RETURN_IF_ERROR(GetRequestError(scan));
+  return false;
 }
 
 Status Worker::CheckVolumeIsUnused(TestedVolume& volume, Backend::Handle handle) {
-  CLEAT_ASSIGN_OR_RETURN(const bool has_marker, CheckVolumeIsDisposable(volume, handle));
-  if (has_marker) return {};
-  CLEAT_ASSIGN_OR_RETURN(const bool has_had_writer, options_->has_had_writer(volume.name));
-  if (!has_had_writer) return {};
+  std::string header(kMarkerRange.length, '\0');
+  CLEAT_RETURN_IF_ERROR(TransferMarker(handle, Operation::kRead, header));
+  if (header == MakeMarker()) return {};
+  bool has_data = FindPatternMismatch(kZeroKey, 0, header) != header.size();
+  if (!has_data) {
+    CLEAT_ASSIGN_OR_RETURN(has_data, HasForeignData(volume, handle));
+  }
+  if (!has_data && volume.open_condition.writer_epoch.value_or(0) == 0) return {};
   return {StatusCode::kConflict,
-          "another program has opened it for writing; use a new volume, or pass --overwrite to "
-          "destroy the data and fence the volume's writer"};
+          "{}; use a new volume, or pass --overwrite to destroy the data and fence the volume's "
+          "writer",
+          has_data ? "it holds data that `cleat bench` did not write"
+                   : "another program has opened it for writing"};
 }
 
 Status Worker::InspectVolume(TestedVolume& volume) {
+  if (!options_->overwrite) {
+    CLEAT_ASSIGN_OR_RETURN(volume.open_condition, options_->fetch_open_condition(volume.name));
+  }
   CLEAT_ASSIGN_OR_RETURN(const Backend::OpenedVolume opened,
                          backend_->Open(volume.name, 0, /*is_writer=*/false));
   CLEAT_ASSIGN_OR_RETURN(
@@ -121,10 +123,8 @@ Status Worker::InspectVolumes() {
 
 Status Worker::OpenVolume(TestedVolume& volume) {
   CLEAT_ASSIGN_OR_RETURN(Backend::OpenedVolume opened,
-                         backend_->Open(volume.name, 0, /*is_writer=*/true));
+                         backend_->OpenWriter(volume.name, volume.open_condition));
   volume.writer = opened.handle;
-  // Another writer may have preceded this open.
-  if (!options_->overwrite) CLEAT_RETURN_IF_ERROR(CheckVolumeIsDisposable(volume, volume.writer));
   // Each reader has its own client, as a read-only database node has.
   for (size_t index = 1; index <= options_->workload.reader_count; ++index) {
     CLEAT_ASSIGN_OR_RETURN(opened, backend_->Open(volume.name, index, /*is_writer=*/false));

@@ -30,8 +30,8 @@ class Worker {
 
  private:
   Status InspectVolume(TestedVolume& volume);
-  // Returns whether the volume has the marker. If not, the ranges to be overwritten are zero.
-  Result<bool> CheckVolumeIsDisposable(TestedVolume& volume, Backend::Handle handle);
+  // For a volume without the marker.
+  Result<bool> HasForeignData(TestedVolume& volume, Backend::Handle handle);
   Status CheckVolumeIsUnused(TestedVolume& volume, Backend::Handle handle);
   Status OpenVolume(TestedVolume& volume);
   // Reads or writes kMarkerRange. No other request may be outstanding.

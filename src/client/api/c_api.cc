@@ -122,7 +122,7 @@ Status Open(cleat_client* client, const char* name, cleat_open_mode mode, Durati
   const AccessMode open_mode =
       mode == CLEAT_OPEN_WRITER ? AccessMode::kWriter : AccessMode::kReader;
   CLEAT_ASSIGN_OR_RETURN(auto opened, client->thread->OpenVolume(name, open_mode, timeout));
-  *volume = new cleat_volume{{client->thread, std::move(opened), timeout}};
+  *volume = MakeVolumeHandle(*client, std::move(opened), timeout);
   return {};
 }
 
@@ -234,6 +234,13 @@ Operation MakeRetry(RequestId request_id, void* user_data = nullptr) {
 }  // namespace
 
 void SetErrorMessage(std::string_view message) { GetThreadState().error_message = message; }
+
+ClientThread& GetClientThread(cleat_client& client) { return *client.thread; }
+
+cleat_volume* MakeVolumeHandle(cleat_client& client, std::unique_ptr<Volume> volume,
+                               Duration timeout) {
+  return new cleat_volume{{client.thread, std::move(volume), timeout}};
+}
 
 }  // namespace cleat
 

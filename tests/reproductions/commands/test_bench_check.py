@@ -30,7 +30,7 @@ class FailingProxy(TcpProxy):
 
 
 def test_delayed_bench_overwrites_later_data():
-    """K891: the link between `bench` and the controller fails just before its open. Meanwhile, a
+    """K891, K892: the link between `bench` and the controller fails just before its open. Then a
     first writer opens the volume and writes. The link then returns. Control: the link fails before
     `bench` starts."""
     cluster = start_cluster("--plaintext", "--controllers", "1")
@@ -49,9 +49,10 @@ def test_delayed_bench_overwrites_later_data():
     proxy.is_forwarding = True
     exit_status = bench.wait(60)
     label = describe_page(Volume().read_range(0, PAGE_SIZE)[1])
-    check_outcome(label == "'ledger'",
-                  f"expected `bench` without --overwrite to keep 'ledger'; it exited with "
-                  f"{exit_status}, and the volume has {label}")
+    status = writer.write_range(PAGE_SIZE, make_page("later"))
+    check_outcome(label == "'ledger'" and status == "ok",
+                  f"expected `bench` to keep 'ledger' and its writer; it exited "
+                  f"with {exit_status}, the volume has {label}, and the next write gave {status}")
 
 
 def test_bench_overwrites_clone():
