@@ -18,3 +18,13 @@ queue only to addresses that have authenticated as daemons fails just after a re
 **Cost.** One hash table entry for each inbound connection.
 
 **Tests.** `TransportLimitsTest.CredentialWithEveryConnectionLosesOneToAnother` and `DaemonDoesNotQueueBehindAHostThatClaimsToBeOne`.
+
+## Silent connections
+
+The listener accepted nothing while 1,024 connections lacked a preamble, until the oldest had waited for 1 s. It now closes the oldest at once.
+Accepting and closing 3,500 still took 0.2 to 0.3 s on a busy machine, so `TCP_DEFER_ACCEPT` also keeps them in the kernel until their first byte, or for 3 s.
+`test_silent_connections_delay_a_handshake` and `TransportLimitsTest.IncompletePreamblesDoNotDelayAnother` show it. The silent client of `OldestHandshakeIsDroppedAtTheHandshakeLimit` now sends one byte, to be accepted.
+
+**Cost.** A silent connection is closed 3 s later. A client whose preamble is incomplete while 1,024 others become so has to connect again.
+
+**Still open** (`test_stalled_handshakes_delay_another`). The same rule does not suit the TLS handshake. Before it ends, a peer that stalls equals one of a reconnecting fleet, whose handshakes would evict each other.

@@ -17,6 +17,12 @@ Task<> PendingHandshakes::WaitForSlot() {
   entries_.pop_front();
 }
 
+void PendingHandshakes::AddOrEvict(Task<> task) {
+  std::erase_if(entries_, [](const Entry& entry) { return entry.task.IsDone(); });
+  if (entries_.size() >= max_count_) entries_.pop_front();
+  Add(std::move(task));
+}
+
 void WarningLimiter::LogWarning(const Status& status) {
   if (clock_.Now() < next_warning_time_) return;
   next_warning_time_ = clock_.Now() + kHandshakeWarningInterval;

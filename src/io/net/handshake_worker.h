@@ -17,6 +17,8 @@ class PendingHandshakes {
   // At the limit, this cancels the oldest step once it has taken a second.
   Task<> WaitForSlot();
   void Add(Task<> task) { entries_.push_back({clock_.Now(), std::move(task)}); }
+  // As Add. At the limit, this cancels the oldest step at once.
+  void AddOrEvict(Task<> task);
 
  private:
   struct Entry {

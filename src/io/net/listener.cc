@@ -1,4 +1,5 @@
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 
 #include <algorithm>
 #include <thread>
@@ -12,6 +13,8 @@ namespace cleat {
 namespace {
 
 constexpr int kMaxBindAttempts = kBindTimeout / kListenerRetryDelay;
+// The kernel keeps a connection that has sent nothing out of the accept queue for this long.
+constexpr int kDeferAcceptSeconds = 3;
 
 // The kernel destroys a killed process's io_uring in the background, and its pending poll keeps the
 // listening socket open until then. Returns false, with errno set, on failure.
@@ -27,6 +30,7 @@ Result<UniqueFd> ListenOnAddress(const SocketAddress& local) {
   CLEAT_ASSIGN_OR_RETURN(UniqueFd fd, CreateTcpSocket(local));
   const int enabled = 1;
   if (setsockopt(fd.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof(enabled)) != 0 ||
+      setsockopt(fd.get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &kDeferAcceptSeconds, sizeof(int)) != 0 ||
       !BindWithRetries(fd.get(), local) || listen(fd.get(), SOMAXCONN) != 0) {
     return Status::FromErrno(errno, "listen on " + FormatAddress(local));
   }
@@ -71,8 +75,9 @@ class Acceptor {
       SocketAddress peer;
       UniqueFd fd(accept4(socket.GetFd(), peer.get(), &peer.length, SOCK_NONBLOCK | SOCK_CLOEXEC));
       if (fd) {
-        co_await preambles_.WaitForSlot();
-        preambles_.Add(ReadPreamble(std::move(fd), peer));
+        // A preamble follows the connection at once. Waiting for a slot would delay it behind
+        // every silent connection.
+        preambles_.AddOrEvict(ReadPreamble(std::move(fd), peer));
         if (++accepted_count % kItemsPerSlice == 0) co_await Sleep(loop_, 0ns);
       } else if (errno == EAGAIN) {
         co_await socket.WaitForEvent();

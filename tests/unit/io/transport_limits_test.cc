@@ -65,8 +65,20 @@ TEST(TransportLimitsTest, OldestHandshakeIsDroppedAtTheHandshakeLimit) {
   TestNode client({.limits = {.handshake_timeout = kTestTimeout}});
   const Endpoint endpoint = server.Listen();
   const RawClient silent(endpoint);
+  silent.Send("C");  // The kernel defers a connection until its first byte.
   ExpectDelivery(client, client.Connect(endpoint), server);
   EXPECT_TRUE(silent.WaitForClose());
+}
+
+TEST(TransportLimitsTest, IncompletePreamblesDoNotDelayAnother) {
+  // If each delayed the next by kContendedHandshakeTimeout, the delivery would time out.
+  constexpr int64_t kSilentCount = 2 * kTestTimeout / kContendedHandshakeTimeout;
+  TestNode server({.limits = {.max_pending_handshakes = 1, .handshake_timeout = 1h}});
+  TestNode client({.limits = {.handshake_timeout = 1h}});
+  const Endpoint endpoint = server.Listen();
+  std::deque<RawClient> silent;
+  for (int64_t count = 0; count < kSilentCount; ++count) silent.emplace_back(endpoint).Send("C");
+  ExpectDelivery(client, client.Connect(endpoint), server);
 }
 
 TEST(TransportLimitsTest, ConnectionBeyondTheLimitIsClosedUntilAnotherEnds) {
