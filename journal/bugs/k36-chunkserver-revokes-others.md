@@ -20,3 +20,13 @@ that only the third had, and showed that this was worse than the release.
 **Cost.** After a restore, the revocation record has each chunkserver's name.
 
 **Tests.** `ReportedRevocationTest`, and `RestoreTest.RevocationOnOnlyTheLastChunkserverToStartIsKept`.
+
+## Two credentials
+
+The rule that two chunkservers confirm an ID is removed. Metadata that has lost revocations needs a restore, also after a detected rollback, and each chunkserver's first report then counts.
+`test_chunkserver_revokes_other_credentials[two]` and `ReportedRevocationTest.IsIgnoredUnlessTheMetadataWasLost` show it.
+
+**Cost.** A revocation that an undetected `etcdctl snapshot restore` loses now returns only from a controller that has kept running. The manual does not permit that restore.
+
+**Still open** (`[restore]`). After a restore, a true revocation that one chunkserver alone has saved equals a forged one, unless it is signed. Signing was not built: the lists that 0.3.0 saved have no signatures,
+so the leader would have to lose those revocations, or accept any list that claims to be one.

@@ -73,21 +73,9 @@ Task<> RevocationService::FetchList(Reporter& reporter, std::shared_ptr<Channel>
   if (!list.ok()) co_return;
   if (reporter.fetched_digests.size() >= kMaxDiskCount) reporter.fetched_digests.clear();
   reporter.fetched_digests.insert(digest);
-  const bool is_trusted =
-      !is_member || IsListAwaited(peer.name) || peer.role == Role::kUnrestricted;
-  std::vector<uint64_t> confirmed_ids;
-  for (const uint64_t id : list->body.credential_ids()) {
-    if (context_.rpc.GetRevocations().Contains(id)) continue;
-    const auto has_reported_id = [&](const auto& other) {
-      return &other.second != &reporter && other.second.unconfirmed_ids.contains(id);
-    };
-    if (is_trusted || std::ranges::any_of(reporters_, has_reported_id)) {
-      confirmed_ids.push_back(id);
-    } else if (reporter.unconfirmed_ids.size() < RevocationList::kMaxRevocationCount) {
-      reporter.unconfirmed_ids.insert(id);
-    }
+  if (!is_member || IsListAwaited(peer.name) || peer.role == Role::kUnrestricted) {
+    context_.rpc.AddRevocations(list->body.credential_ids());
   }
-  context_.rpc.AddRevocations(confirmed_ids);
   if (is_member) RecordCollection(peer.name);
   StoreCollectedIds();
 }

@@ -10,8 +10,8 @@
 namespace cleat {
 
 // Stores revocations. The stored list may be from a backup, so it also gets every ID that this
-// process or two chunkservers know of. One chunkserver suffices only after the loss of the
-// metadata, with its first report. Not thread-safe.
+// process knows of, and after the loss of the metadata those in each chunkserver's first report.
+// Not thread-safe.
 class RevocationService {
  public:
   static constexpr uint64_t kUnknownDigest = UINT64_MAX;
@@ -28,7 +28,6 @@ class RevocationService {
  private:
   // What the holder of one chunkserver credential has reported.
   struct Reporter {
-    absl::btree_set<uint64_t> unconfirmed_ids;
     absl::flat_hash_set<uint64_t> fetched_digests;  // Each of its disks has a list.
     Task<> fetch;
   };

@@ -120,14 +120,12 @@ class ReportedRevocationTest : public RestoreTest {
   int CountRevocations() { return Call(kListRevokedCredentials, {})->credential_ids_size(); }
 };
 
-TEST_F(ReportedRevocationTest, NeedsTwoChunkserversOfThisCluster) {
+TEST_F(ReportedRevocationTest, IsIgnoredUnlessTheMetadataWasLost) {
   StartWithVolume(3, 3);
   const uint64_t cluster_id = GetClusterId();
   for (const char* name : {"foreign0", "foreign1"}) ReportRevocation(name, cluster_id + 2);
-  for (int count = 0; count < 2; ++count) ReportRevocation("node0", cluster_id);
+  for (const char* name : {"node0", "node0", "node1", "node2"}) ReportRevocation(name, cluster_id);
   EXPECT_EQ(CountRevocations(), 0);
-  ReportRevocation("node1", cluster_id);
-  EXPECT_EQ(CountRevocations(), 1);
 }
 
 TEST_F(ReportedRevocationTest, OneChunkserverDoesNotSufficeOnceARestoreIsComplete) {
