@@ -30,3 +30,10 @@ which allocate and free the library's objects.
 **Cost.** 68 MiB of address space, which count towards `RLIMIT_AS` and `RLIMIT_DATA`, and a process-wide new-handler.
 
 **Tests.** `test_allocation_failure_aborts_application` and `test_small_writes_abort_under_memory_limit` fail without the fix.
+
+## No abort, and K980
+
+The limit of 10 s is removed: an allocation waits until memory is freed, so `test_exhausted_reserve_aborts_application[competing]` passes. This reverses the choice above, because the abort also ended processes whose shortage would have passed.
+
+**Cost, open as K980** (`test_exhausted_reserve_exceeds_timeout`). Calls then exceed their timeouts, without a bound. An application that frees memory only after its call returns hangs, where it used to abort.
+Returning an error needs memory on the thread that waits for it.

@@ -19,10 +19,7 @@ constexpr size_t kHeapBlockCount = 64;
 constexpr size_t kReserveBlockBytes = kMiB;
 // Below the size that `malloc` maps separately.
 constexpr size_t kHeapBlockBytes = 64 * kKiB;
-constexpr Duration kExhaustionTimeout = 10s;
 constexpr Duration kAllocationRetryDelay = 1ms;
-// An exhaustion has ended once no allocation has failed for this long.
-constexpr Duration kMaxFailureInterval = 100ms;
 
 // The mappings are first. Other processes can take those once they are released, whereas the heap
 // blocks after them stay in this one.
@@ -30,9 +27,6 @@ constinit std::array<std::atomic<void*>, kMappedBlockCount + kHeapBlockCount> re
 constinit std::atomic<int> missing_block_count = 0;
 constinit std::atomic<bool> is_reserve_enabled = false;
 constinit std::atomic<std::new_handler> previous_new_handler = nullptr;
-// Times of the steady clock.
-constinit std::atomic<Duration> exhaustion_start_time{};
-constinit std::atomic<Duration> last_failure_time{};
 
 // Not `thread_local`, whose first use in a thread can allocate.
 pthread_key_t GetScopeKey() {
@@ -73,21 +67,12 @@ bool ReleaseReserveBlock(size_t end_index = reserve_blocks.size()) {
   return false;
 }
 
-// Returns false once allocations have kept failing for kExhaustionTimeout.
-bool WaitForFreeMemory() {
-  const Duration now = std::chrono::steady_clock::now().time_since_epoch();
-  if (now - last_failure_time.load() > kMaxFailureInterval) exhaustion_start_time = now;
-  last_failure_time = now;
-  if (now - exhaustion_start_time.load() >= kExhaustionTimeout) return false;
-  std::this_thread::sleep_for(kAllocationRetryDelay);
-  return true;
-}
-
 void HandleAllocationFailure() {
   const bool may_use_reserve = pthread_getspecific(GetScopeKey()) != nullptr;
   if (may_use_reserve && ReleaseReserveBlock()) return;
   if (const std::new_handler handler = previous_new_handler) return handler();
-  if (!may_use_reserve || !WaitForFreeMemory()) throw std::bad_alloc();
+  if (!may_use_reserve) throw std::bad_alloc();
+  std::this_thread::sleep_for(kAllocationRetryDelay);
 }
 
 }  // namespace
@@ -117,9 +102,8 @@ void MemoryReserve::EnsureHeadroom() {
 
 void MemoryReserve::RetryAllocation(absl::FunctionRef<bool()> try_allocate) {
   while (!try_allocate()) {
-    const bool may_have_memory =
-        is_reserve_enabled && (ReleaseReserveBlock() || WaitForFreeMemory());
-    CLEAT_CHECK(may_have_memory);
+    CLEAT_CHECK(is_reserve_enabled);
+    if (!ReleaseReserveBlock()) std::this_thread::sleep_for(kAllocationRetryDelay);
   }
 }
 

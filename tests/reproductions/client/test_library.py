@@ -362,6 +362,20 @@ def test_exhausted_reserve_aborts_application(variant):
     )
 
 
+def test_exhausted_reserve_exceeds_timeout():
+    """K980: a program opens a volume with a timeout of 2 s, while another thread takes all memory
+    that is freed, for 12 s. Control: for an instant."""
+    cluster = start_cluster()
+    cluster.create_volume()
+    cluster.wait_until_healthy()
+    start_time = time.monotonic()
+    result = run_program(get_program("compete_for_memory"), 0 if IS_CONTROL else 12, "take-freed",
+                         2, check=False)
+    duration_s = time.monotonic() - start_time
+    assert result.returncode in (0, 3), result
+    check_outcome(duration_s < 10, f"expected a result within 10 s; it took {duration_s:.1f} s")
+
+
 def test_close_at_exit_completes_no_request():
     """K110: an exit handler that follows OpenSSL's cleanup closes a volume, and polls for its
     outstanding read. Control: the library is preloaded."""

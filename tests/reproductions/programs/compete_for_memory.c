@@ -1,7 +1,7 @@
 // Opens a volume and writes while no memory is left. The limit on the data size is below what the
 // process uses, so nothing can be mapped. With "take-freed", `free` does nothing meanwhile, as if
 // another thread took that memory at once.
-// Usage: compete_for_memory EXHAUSTION_SECONDS [take-freed]
+// Usage: compete_for_memory EXHAUSTION_SECONDS [take-freed [TIMEOUT_SECONDS]]
 #include <cleat/cleat.h>
 #include <pthread.h>
 #include <stdatomic.h>
@@ -39,11 +39,12 @@ int main(int argument_count, char** arguments) {
       setrlimit(RLIMIT_DATA, &(struct rlimit){4096, original_limit.rlim_max})) {
     return 2;
   }
+  const int64_t timeout_s = argument_count > 3 ? atoi(arguments[3]) : 60;
   takes_freed_memory = argument_count > 2;
   while ((last_allocation = malloc(16)) != NULL) {
   }
   pthread_barrier_wait(&limit_lowered);
-  if (cleat_open(client, "db", CLEAT_OPEN_WRITER, 60000000, &volume) ||
+  if (cleat_open(client, "db", CLEAT_OPEN_WRITER, timeout_s * 1000000, &volume) ||
       cleat_write(volume, 0, "data", 4, NULL)) {
     return 3;
   }
