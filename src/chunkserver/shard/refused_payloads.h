@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 
 #include "base/byte_budget.h"
 #include "base/tuning.h"
@@ -20,7 +21,7 @@ class RefusedPayloads {
     const Key key{record.header.chunk, record.header.writer_epoch, record.header.request_id};
     std::erase_if(entries_, [&](const Entry& entry) { return entry.key == key; });
     ByteBudget::Reservation memory;
-    while (!(memory = budget_.TryReserve(record.payload.size()))) entries_.pop_front();
+    while (!(memory = budget_.TryReserve(record.payload.size()))) EvictPayload();
     entries_.push_back({key, record.payload, std::move(memory)});
     RestartExpiry();
   }
@@ -38,10 +39,20 @@ class RefusedPayloads {
   using Key = std::tuple<ChunkId, WriterEpoch, RequestId>;
 
   struct Entry {
+    VolumeId GetVolume() const { return std::get<ChunkId>(key).volume; }
+
     Key key;
     Buffer payload;
     ByteBudget::Reservation memory;
   };
+
+  // These writes count towards no limit, so the volume with the most bytes loses its oldest.
+  void EvictPayload() {
+    std::map<VolumeId, uint64_t> bytes_by_volume;
+    for (const Entry& entry : entries_) bytes_by_volume[entry.GetVolume()] += entry.payload.size();
+    entries_.erase(std::ranges::max_element(
+        entries_, {}, [&](const Entry& entry) { return bytes_by_volume.at(entry.GetVolume()); }));
+  }
 
   void RestartExpiry() {
     expiry_timer_.Start(kQueuedCallTimeout, [this] { entries_.clear(); });
