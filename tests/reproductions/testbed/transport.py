@@ -8,8 +8,12 @@ from crc32c import crc32c
 TRANSPORT_VERSION = 2
 
 
+def encode_preamble(uses_tls: bool, thread_index: int) -> bytes:
+    return b"CLEATNET" + struct.pack("<HBBI", TRANSPORT_VERSION, uses_tls, False, thread_index)
+
+
 def exchange_preambles(connection: socket.socket, uses_tls: bool, thread_index: int) -> None:
-    preamble = b"CLEATNET" + struct.pack("<HBBI", TRANSPORT_VERSION, uses_tls, False, thread_index)
+    preamble = encode_preamble(uses_tls, thread_index)
     connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     connection.sendall(preamble)
     connection.recv(len(preamble), socket.MSG_WAITALL)

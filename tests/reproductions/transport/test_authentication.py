@@ -25,7 +25,7 @@ from testbed.processes import get_output, run_in_child
 from testbed.proxy import TcpProxy
 from testbed.timing import poll_until
 from testbed.units import PAGE_SIZE
-from testbed.transport import exchange_preambles
+from testbed.transport import encode_preamble, exchange_preambles
 
 
 def test_plaintext_header_bit_flip():
@@ -228,10 +228,12 @@ def test_unusable_etcd_credential_stops_cluster():
     check_outcome(status == "ok", summary)
 
 
-@pytest.mark.parametrize("names", [CHUNKSERVERS[:1], CHUNKSERVERS[:2]], ids=["one", "two"])
-def test_chunkserver_revokes_other_credentials(names):
+@pytest.mark.parametrize("variant", ["one", "two", "restore"])
+def test_chunkserver_revokes_other_credentials(variant):
     """K36: chunkservers start with a list of revocations that no administrator of their cluster has
-    made. Another cluster writes that file. Control: the nodes keep their own lists."""
+    made. Another cluster writes that file. With `restore`, one starts after a metadata restore.
+    Control: the nodes keep their own lists."""
+    names = CHUNKSERVERS[:2 if variant == "two" else 1]
     other, cluster = start_cluster("--controllers", "1"), start_cluster("--controllers", "1")
     bundle = cluster.root / "writer"
     cluster.create_volume()
@@ -243,6 +245,8 @@ def test_chunkserver_revokes_other_credentials(names):
     other.stop()
     for name in names:
         cluster.stop_node(name)
+        if variant == "restore":
+            restore_metadata(cluster, back_up_metadata(cluster), "--overwrite")
         if not IS_CONTROL:
             shutil.copy(list_path, cluster.get_data_directory(name))
         cluster.try_start_node(name)
@@ -346,6 +350,24 @@ def test_silent_connections_delay_a_handshake():
         connection = stack.enter_context(socket.create_connection(address))
         start_time = time.monotonic()
         os.kill(pid, signal.SIGCONT)
+        with contextlib.suppress(OSError):
+            exchange_preambles(connection, uses_tls=True, thread_index=0)
+        delay_s = time.monotonic() - start_time
+    check_outcome(delay_s < 0.5, f"expected a preamble within 0.5 s; it took {delay_s:.1f} s")
+
+
+def test_stalled_handshakes_delay_another():
+    """K38: connections that send only a preamble fill a chunkserver's handshake slots. Control: ten
+    of them."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    cluster = start_cluster("--controllers", "1")
+    address = ("127.0.0.1", cluster.get_port(CHUNKSERVERS[0]))
+    with contextlib.ExitStack() as stack:
+        for _ in range(10 if IS_CONTROL else 12000):
+            stack.enter_context(socket.create_connection(address)).sendall(
+                encode_preamble(uses_tls=True, thread_index=0))
+        connection = stack.enter_context(socket.create_connection(address))
+        start_time = time.monotonic()
         with contextlib.suppress(OSError):
             exchange_preambles(connection, uses_tls=True, thread_index=0)
         delay_s = time.monotonic() - start_time

@@ -12,6 +12,7 @@ from testbed.rpc_client import RpcConnection, encode_field, issue_credential
 from testbed.timing import measure_call, poll_until
 
 REPORT_USE_METHOD = 75
+READ_METHOD = 4
 CHARGE_METHOD = 6
 GET_ROUTES_METHOD = 71
 NOT_LEADER_STATUS = 15
@@ -113,3 +114,26 @@ def test_reader_floods_controller_with_large_requests():
     check_outcome(accepted_bytes <= 24e6 + 2e6 * duration_s,
                   f"expected the controller to parse at most 24 MB, and 2 MB a second; it took"
                   f" {accepted_bytes / 1e6:.0f} MB in {duration_s:.0f} s")
+
+
+def test_modified_client_gets_limit_from_each_disk():
+    """K882: trigger: a reader's credential reads from the primaries on three disks, and never
+    charges the volume's buckets. Control: it reads from one."""
+    iops_limit, duration_s, burst_s = 50, 5, 1
+    cluster = start_cluster("--controllers", "1")
+    cluster.run("volume", "create", "db", "--size", "90GiB", "--iops", iops_limit)
+    cluster.wait_until_healthy()
+    bundle, volume_id = issue_credential(cluster, "reader", "db"), cluster.get_volume_id()
+    indexes = {chunk["primary"]: chunk["index"] for chunk in cluster.list_chunks()}
+    assert len(indexes) == 3
+    targets = [(RpcConnection(bundle, cluster.get_port(name), thread_index=1),
+                struct.pack("<5Q", volume_id, index, 0, 1, 0))
+               for name, index in list(indexes.items())[:1 if IS_CONTROL else 3]]
+    start_time, read_count = time.monotonic(), 0
+    while (elapsed_s := time.monotonic() - start_time) < duration_s:
+        read_count += sum(connection.call_method(READ_METHOD, request)[0] == 0
+                          for connection, request in targets)
+        time.sleep(0.002)
+    max_count = round(1.25 * iops_limit * (elapsed_s + burst_s))
+    assert read_count > 0
+    check_outcome(read_count <= max_count, f"expected at most {max_count} reads; got {read_count}")
