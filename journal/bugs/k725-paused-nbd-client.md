@@ -7,6 +7,9 @@
 **Fix.** The server identifies a client by its process, from `SO_PEERCRED` or from sock_diag and `/proc`, and otherwise by its address. Clients are ordered by their first writes.
 A connection never overwrites what a later client has written. It stays open, because a client that lost it would reconnect and repeat the write. A size that cannot be confirmed is refused.
 
+**Failed attempt.** The first version let any first write take over. A running client then could not overwrite the queued writes of one that was killed, as the outside check and [K69](k69-nbd-half-close.md) do.
+A takeover is now void if its client ends before it was seen to read an acknowledgment. A Unix socket does not tell which replies were read before a reset, so a client that dies within its first batch of writes is not protected.
+
 | Rejected, not built | Why |
 | --- | --- |
 | Ending the earlier client's connections | QEMU would reconnect, take over and repeat its write. Programs that write disjoint ranges would fail too |
@@ -26,4 +29,4 @@ A connection never overwrites what a later client has written. It stays open, be
 No client can connect while no controller answers.
 
 **Tests.** `test_resumed_nbd_peer_overwrites_successor`, whose variant `shared-proxy` is expected to fail, `test_earlier_client_never_overwrites_a_later_one`, `test_forked_jobs_overwrite_each_other` and
-`test_nbd_exports_old_size_without_controller`. In the test of [K69](k69-nbd-half-close.md), the successor no longer writes before the client that is killed, which would now make it the earlier client.
+`test_nbd_exports_old_size_without_controller`.

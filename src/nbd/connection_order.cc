@@ -15,6 +15,12 @@ constexpr size_t kForeignWritesPerRemoval = 256;
 // Beyond this count, the smallest gaps between a connection's successor ranges are filled.
 constexpr size_t kMaxSuccessorRangeCount = 1024;
 
+void InsertBounded(RangeSet& ranges, ByteRange range) {
+  ranges.Insert(range);
+  if (ranges.GetRanges().size() > kMaxSuccessorRangeCount)
+    ranges.Coarsen(kMaxSuccessorRangeCount / 2);
+}
+
 void RemoveOutlivedWrites(ConnectionOrder::Connection& connection) {
   if (connection.is_superseded) return;
   const int64_t acknowledged_bytes = connection.stream.GetAcknowledgedBytes();
@@ -67,29 +73,48 @@ Task<std::shared_ptr<void>> ConnectionOrder::WaitForPredecessors(Connection& wri
 }
 
 Status ConnectionOrder::AdmitWrite(Connection& writer, ByteRange range) {
-  if (writer.successor_ranges.Overlaps(range)) {
+  if (writer.successor_ranges.Overlaps(range) ||
+      (writer.latest_client_ranges.Overlaps(range) && !IsTakeoverVoid())) {
     return {StatusCode::kFenced,
             "the write at offset {} may overlap a write of a later client; reconnect to take over",
             range.offset};
   }
   // The delayed first write of a client that has ended or was cut off does not take over.
   if (writer.client_epoch == 0 && !writer.is_superseded && !writer.stream.IsClosed()) {
-    latest_client_ = writer.client;
-    ++latest_client_epoch_;
-    for (Connection* connection : connections_) {
-      if (connection->client_epoch == 0 && connection->client.Matches(writer.client)) {
-        connection->client_epoch = latest_client_epoch_;
-      }
-    }
+    BeginTakeover(writer.client);
   }
+  const bool is_latest = writer.client_epoch == latest_client_epoch_;
   for (Connection* other : connections_) {
-    if (other->client_epoch == 0 || other->client_epoch >= writer.client_epoch) continue;
-    other->successor_ranges.Insert(range);
-    if (other->successor_ranges.GetRanges().size() > kMaxSuccessorRangeCount) {
-      other->successor_ranges.Coarsen(kMaxSuccessorRangeCount / 2);
+    if (other->client_epoch != 0 && other->client_epoch < writer.client_epoch &&
+        !other->client.Matches(writer.client)) {
+      InsertBounded(is_latest ? other->latest_client_ranges : other->successor_ranges, range);
     }
   }
   return {};
+}
+
+bool ConnectionOrder::IsTakeoverVoid() const {
+  return !is_takeover_confirmed_ && std::ranges::none_of(connections_, [this](const auto* other) {
+    return other->client_epoch == latest_client_epoch_ && other->is_receiving &&
+           (!other->is_superseded || other->hangup_rank == UINT64_MAX);
+  });
+}
+
+void ConnectionOrder::BeginTakeover(const ClientIdentity& client) {
+  const bool is_void = IsTakeoverVoid();
+  latest_client_ = client;
+  ++latest_client_epoch_;
+  is_takeover_confirmed_ = false;
+  for (Connection* other : connections_) {
+    const RangeSet ranges = std::exchange(other->latest_client_ranges, {});
+    if (!is_void) {
+      for (const ByteRange range : ranges.GetRanges())
+        InsertBounded(other->successor_ranges, range);
+    }
+    if (other->client_epoch == 0 && other->client.Matches(client)) {
+      other->client_epoch = latest_client_epoch_;
+    }
+  }
 }
 
 void ConnectionOrder::PollHangups() {

@@ -23,7 +23,8 @@ namespace cleat::nbd {
 //  3. A TCP hangup can be delayed behind data. So a TCP connection overwrites another's write only
 //     if its peer has acknowledged a byte that was sent after that write.
 //  4. A paused client cannot be told from an idle one. So a connection never overwrites what a
-//     client with a later first write has written.
+//     client with a later first write has written, unless that client has ended without having
+//     been seen to read an acknowledgment.
 // "Write" includes discards. Loop thread only.
 class ConnectionOrder {
  public:
@@ -46,7 +47,9 @@ class ConnectionOrder {
     const Task<>& sender;  // Runs while replies are being sent.
     ClientIdentity client;
     uint64_t client_epoch = 0;  // Higher for a later client. Zero until the client has written.
-    RangeSet successor_ranges;  // Includes all that clients with a higher epoch have written.
+    // These include all that later clients have written: the latest one, and the others.
+    RangeSet latest_client_ranges;
+    RangeSet successor_ranges;
     bool is_receiving = true;
     bool has_written = false;
     bool is_superseded = false;
@@ -67,6 +70,13 @@ class ConnectionOrder {
   Task<std::shared_ptr<void>> WaitForPredecessors(Connection& writer, ByteRange range);
   // Applies rule 4. Call it right before the write is issued to the volume.
   Status AdmitWrite(Connection& writer, ByteRange range);
+  bool HasUnconfirmedTakeover(const Connection& connection) const {
+    return !is_takeover_confirmed_ && connection.client_epoch == latest_client_epoch_;
+  }
+  // Call it once the client of `connection` may have read the acknowledgment of a write.
+  void ConfirmTakeover(const Connection& connection) {
+    if (HasUnconfirmedTakeover(connection)) is_takeover_confirmed_ = true;
+  }
   // Ranks the hangups that have occurred. Call it before the server itself shuts sockets down.
   void PollHangups();
 
@@ -74,11 +84,15 @@ class ConnectionOrder {
   // Returns a connection for which `writer` must wait, or null.
   Connection* FindPredecessor(const Connection& writer, Instant arrival_time);
 
+  bool IsTakeoverVoid() const;
+  void BeginTakeover(const ClientIdentity& client);
+
   Clock& clock_;
   std::list<Connection*> connections_;  // Oldest first.
   uint64_t hangup_count_ = 0;
   ClientIdentity latest_client_;
   uint64_t latest_client_epoch_ = 0;
+  bool is_takeover_confirmed_ = false;  // That of the latest client.
 };
 
 }  // namespace cleat::nbd

@@ -142,6 +142,13 @@ bool SocketStream::IsClosed() const {
   return poll(&entry, 1, 0) > 0;
 }
 
+// A close empties the queue too.
+bool SocketStream::HasPeerReadAll() const {
+  int queued_bytes = 0;
+  return is_tcp_ ||
+         (ioctl(fd_.get(), SIOCOUTQ, &queued_bytes) == 0 && queued_bytes == 0 && !IsClosed());
+}
+
 int64_t SocketStream::GetAcknowledgedBytes() const {
   int unacknowledged_bytes = 0;
   CLEAT_CHECK(ioctl(fd_.get(), SIOCOUTQ, &unacknowledged_bytes) == 0);
@@ -169,6 +176,7 @@ Task<Result<size_t>> SocketStream::ReceiveSome(std::span<char> output) {
     has_filled_slice_ = std::cmp_equal(size, kSliceBytes);
     if (size > 0) co_return static_cast<size_t>(size);
     if (size == 0) co_return MakeEndOfStreamError();
+    is_reset_ |= errno == ECONNRESET;
     if (errno != EAGAIN) co_return MakeSocketError(errno, "receive");
   }
 }
@@ -195,6 +203,7 @@ Task<Status> SocketStream::SendUnencrypted(std::span<std::string_view> parts) {
     } else if (errno == EAGAIN) {
       co_await thread_.WaitForDescriptor(fd_.get(), POLLOUT);
     } else {
+      is_reset_ |= errno == ECONNRESET;
       co_return MakeSocketError(errno, "send");
     }
   }

@@ -52,6 +52,11 @@ class SocketStream {
   // Whether the connection is closed in both directions, as after a reset.
   bool IsClosed() const;
 
+  // Whether the peer is known to have read all that was sent, or to have closed with some of it
+  // unread. Over TCP, whatever was sent counts as read.
+  bool HasPeerReadAll() const;
+  bool HasPeerDiscardedData() const { return !is_tcp_ && is_reset_; }
+
   bool IsTcp() const { return is_tcp_; }
   // The peer's IP address. Empty for a Unix socket.
   const std::string& GetPeerHost() const { return peer_host_; }
@@ -75,6 +80,7 @@ class SocketStream {
   const bool is_tcp_;
   const std::string peer_host_;
   int64_t sent_bytes_ = 0;
+  bool is_reset_ = false;
   bool has_filled_slice_ = false;  // In the last receive, so more input has probably arrived.
   Instant last_segment_time_;      // A lower bound.
   std::unique_ptr<TlsStream> tls_;

@@ -55,6 +55,10 @@ Task<Status> Transmission::Run() {
   std::optional<decltype(connection_order_.Register(connection_))> registration;
   if (!export_.read_only) registration.emplace(connection_order_.Register(connection_));
   const Status status = co_await ReceiveRequests();
+  // A client may read replies after NBD_CMD_DISC.
+  if (status.ok() || (has_acknowledged_write_ && !stream_.HasPeerDiscardedData())) {
+    connection_order_.ConfirmTakeover(connection_);
+  }
   connection_.is_receiving = false;
   co_await memory_.Acquire(kMaxBufferedBytes);
   co_return status;
@@ -66,6 +70,10 @@ Task<Status> Transmission::ReceiveRequests() {
     CLEAT_CO_RETURN_IF_ERROR(co_await stream_.Receive(header));
     CLEAT_CO_ASSIGN_OR_RETURN(const Request request, ParseRequest({header.data(), header.size()}));
     if (request.type == CommandType::kDisconnect) co_return Status();
+    if (has_acknowledged_write_ && connection_order_.HasUnconfirmedTakeover(connection_) &&
+        stream_.HasPeerReadAll()) {
+      connection_order_.ConfirmTakeover(connection_);
+    }
     const ErrorCode error = ValidateRequest(request, export_);
     const uint64_t payload_bytes = request.type == CommandType::kWrite ? request.range.length : 0;
     // Writes of other connections may wait behind a request whose reply cannot be sent.
@@ -162,7 +170,8 @@ Task<> Transmission::Execute(Request request, Buffer payload, uint32_t payload_c
   }
   if (!status.ok()) log_failure_(status);
   QueueReply({EncodeHeader(request, ToErrorCode(status.code())), std::move(reply_data),
-              std::move(permit), std::move(bulk_read_permit)});
+              std::move(permit), std::move(bulk_read_permit),
+              status.ok() && ModifiesVolume(request)});
 }
 
 Task<Status> Transmission::IssueModification(const Request& request, Buffer payload,
@@ -259,6 +268,8 @@ Task<> Transmission::SendReplies() {
     }
     send_status_ = co_await stream_.Send(parts);
     if (!send_status_.ok()) stream_.StopReceiving();
+    has_acknowledged_write_ |=
+        send_status_.ok() && std::ranges::any_of(batch, &Reply::acknowledges_write);
   }
 }
 

@@ -42,6 +42,7 @@ class Transmission {
     Buffer data;
     Semaphore::Permit permit;
     Semaphore::Permit bulk_read_permit;
+    bool acknowledges_write = false;
   };
 
   Task<Status> ReceiveRequests();
@@ -74,6 +75,7 @@ class Transmission {
   std::array<std::deque<Reply>, 3> replies_;  // Without data, with small data, and with bulk data.
   size_t passing_bytes_ = 0;        // Small data that has been sent ahead of the first bulk reply.
   size_t queued_prefix_bytes_ = 0;  // The next reply omits them.
+  bool has_acknowledged_write_ = false;
   Status send_status_;
   Task<> sender_;
   ConnectionOrder::Connection connection_;

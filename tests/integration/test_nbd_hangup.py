@@ -5,6 +5,7 @@ import os
 import signal
 import socket
 import struct
+import sys
 import time
 from typing import Iterator
 
@@ -12,7 +13,7 @@ import nbd
 import pytest
 
 from harness.cluster import Cluster
-from harness.command import pause_processes
+from harness.command import pause_processes, run_program
 from harness.nbd_server import NbdServer, serve_nbd
 
 MIB = 1 << 20
@@ -185,6 +186,32 @@ def test_half_closed_successor_follows_a_client_that_ended_at_the_same_time(
         handle.pwrite(b"x", MIB)  # Waits until the server has read the closed connection.
         handle.pwrite(b"x", 2)  # Waits for the writes that it overlaps.
         assert handle.pread(3, 0) == b"nex"
+
+
+# Writes once or twice, and dies with the last reply unread.
+DYING_CLIENT_SOURCE = """
+import os, select, sys, nbd
+handle = nbd.NBD()
+handle.connect_uri(sys.argv[1])
+if sys.argv[2] == "True":
+    handle.pwrite(b"two", 0)
+handle.aio_pwrite(nbd.Buffer.from_bytearray(bytearray(b"two")), 0)
+select.select([handle.aio_get_fd()], [], [])
+os._exit(0)
+"""
+
+
+@pytest.mark.parametrize("has_read_reply", [False, True])
+def test_dead_client_has_taken_over_only_if_it_read_a_reply(
+        shared_cluster: Cluster, volume_name: str, has_read_reply: bool) -> None:
+    with serve_nbd(shared_cluster.config, shared_cluster.create_volume(volume_name)) as server:
+        handle = server.connect()
+        handle.pwrite(b"one", 0)
+        run_program(sys.executable, "-c", DYING_CLIENT_SOURCE, server.get_uri(),
+                    str(has_read_reply))
+        with pytest.raises(nbd.Error) if has_read_reply else contextlib.nullcontext():
+            handle.pwrite(b"new", 0)
+        assert handle.pread(3, 0) == (b"two" if has_read_reply else b"new")
 
 
 def test_connections_of_one_client_overwrite_each_other(shared_cluster: Cluster,

@@ -44,6 +44,7 @@ def test_nbd_half_close_lets_dead_client_overwrite(variant):
     cluster.create_volume()
     uri, server = start_nbd_server(cluster)
     successor = connect_nbd(uri)
+    successor.pwrite(b"0" * 4 * KIB, 0)
     pids = [cluster.get_pid(name) for name in cluster.get_backups()]
     pause_processes(pids)
     os.waitpid(run_in_child(queue_writes_and_exit, uri), 0)
@@ -58,7 +59,7 @@ def test_nbd_half_close_lets_dead_client_overwrite(variant):
     time.sleep(8)
     data = Volume().read_range(0, 4)[1]
     summary = f"the write of b'NEW!' gave '{result}'; expected to read it, and read {data}"
-    check_outcome(result != "EPERM" and (result != "ok" or data == b"NEW!"), summary)
+    check_outcome(result != "ok" or data == b"NEW!", summary)
 
 
 def write_and_stop(variant):
