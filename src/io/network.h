@@ -52,6 +52,8 @@ struct TransferCounters {
   uint64_t received_bytes = 0;
   uint64_t acknowledged_bytes = 0;
   uint64_t unacknowledged_bytes = 0;  // Taken by the operating system, whether sent or not.
+  bool is_retransmitting = false;     // It has not recovered from a retransmission timeout yet.
+  bool is_connect_queued = false;     // It waits for this process's earlier handshakes.
 
   // Whether a busy link has advanced. An idle one does not count, because the host of a hung peer
   // also acknowledges new messages.

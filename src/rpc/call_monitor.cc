@@ -23,6 +23,8 @@ void CallMonitor::Poll(Instant now) {
     transfer_ = sample;
     progress_time_ = now;
   }
+  // The server has not been contacted yet, so the delay is not its fault.
+  if (sample.is_connect_queued) progress_time_ = send_progress_time_ = now;
   next_poll_time_ = now + kCallProbeInterval;
   probes_.Add(SendProbe(now));
 }

@@ -18,13 +18,14 @@ Connector::~Connector() {
   loop_->Stop([this] { attempts_.CancelAll(); });
 }
 
-void Connector::Connect(Endpoint endpoint, Role expected_role, Duration connect_timeout,
-                        ResultHandler handler) {
+uint64_t Connector::Connect(Endpoint endpoint, Role expected_role, Duration connect_timeout,
+                            ResultHandler handler) {
   loop_->Post([this, endpoint = std::move(endpoint), expected_role, connect_timeout,
                handler = std::move(handler)]() mutable {
     attempts_.Add(
         RunAttempt(std::move(endpoint), expected_role, connect_timeout, std::move(handler)));
   });
+  return attempt_count_++;
 }
 
 void Connector::ReadOwnCredential(Callback<void(OwnCredential)> handler) {
@@ -38,6 +39,7 @@ Task<> Connector::RunAttempt(Endpoint endpoint, Role expected_role, Duration con
     // One attempt starts in each iteration. A burst that shared the CPU would time out as a whole.
     const Semaphore::Permit permit = co_await start_semaphore_.Acquire();
     co_await Sleep(*loop_, 0ns);
+    ++started_attempt_count_;
   }
   handler(co_await CancelAfterTimeout(*loop_, Establish(endpoint, expected_role, connect_timeout),
                                       limits_.handshake_timeout, "the handshake"));

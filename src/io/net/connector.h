@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
 
@@ -21,9 +22,12 @@ class Connector {
   // Cancels the attempts in progress without calling their handlers.
   ~Connector();
 
-  // Makes one attempt. `handler` runs on the connector's thread. Thread-safe.
-  void Connect(Endpoint endpoint, Role expected_role, Duration connect_timeout,
-               ResultHandler handler);
+  // Makes one attempt, and returns its index. `handler` runs on the connector's thread.
+  // Thread-safe.
+  uint64_t Connect(Endpoint endpoint, Role expected_role, Duration connect_timeout,
+                   ResultHandler handler);
+  // Whether that attempt still waits for its turn. Thread-safe.
+  bool IsAttemptQueued(uint64_t index) const { return index >= started_attempt_count_; }
   // Requires TLS. `handler` runs on the connector's thread. Thread-safe.
   void ReadOwnCredential(Callback<void(OwnCredential)> handler);
 
@@ -46,6 +50,8 @@ class Connector {
   const TransportLimits limits_;
   NameResolver resolver_;
   Semaphore start_semaphore_{1};
+  std::atomic<uint64_t> attempt_count_ = 0;
+  std::atomic<uint64_t> started_attempt_count_ = 0;
   TaskGroup attempts_;
 };
 

@@ -35,7 +35,7 @@ class TcpNetwork::TcpChannel : public Channel,
     return queue_.GetQueuedBytes() + (connection_ ? connection_->GetUnsentBytes() : 0) +
            (offloaded_ ? offloaded_->GetQueuedBytes() : 0);
   }
-  TransferCounters SampleTransfer() final {
+  TransferCounters SampleTransfer() override {
     if (!IsConnected()) return {};
     TransferCounters sample =
         offloaded_ ? offloaded_->SampleTransfer() : connection_->SampleTransfer();
@@ -218,25 +218,34 @@ class TcpNetwork::OutboundChannel final : public TcpChannel {
     }
     return true;
   }
+  TransferCounters SampleTransfer() override {
+    if (!attempt_) return TcpChannel::SampleTransfer();
+    return {.is_connect_queued = GetLoop().Now() - attempt_->start_time >= kLateReplyTime &&
+                                 attempt_->connector.IsAttemptQueued(attempt_->index)};
+  }
 
  private:
   // Its destruction discards the result of the attempt in progress.
   struct Attempt {
     OutboundChannel& channel;
+    const Connector& connector;
+    Instant start_time;
+    uint64_t index = 0;
   };
 
   void StartAttempt() {
     next_attempt_time_ = GetLoop().Now() + kTransientRetryDelay;
     const Result<Connector*> connector = GetNetwork().GetConnector();
     if (!connector.ok()) return HandleFailure({StatusCode::kUnavailable, "{}", connector.status()});
-    attempt_ = std::make_shared<Attempt>(*this);
+    attempt_ = std::make_shared<Attempt>(*this, **connector, GetLoop().Now());
     auto handler = [&loop = GetLoop(),
                     attempt = std::weak_ptr(attempt_)](Result<EstablishedSocket> socket) {
       loop.Post([attempt, socket = std::move(socket)]() mutable {
         if (const auto current = attempt.lock()) current->channel.FinishAttempt(std::move(socket));
       });
     };
-    (*connector)->Connect(endpoint_, expected_role_, connect_timeout_, std::move(handler));
+    attempt_->index =
+        (*connector)->Connect(endpoint_, expected_role_, connect_timeout_, std::move(handler));
   }
 
   void FinishAttempt(Result<EstablishedSocket> socket) {
