@@ -1,4 +1,4 @@
-# K756: one busy chunk gets its nodes marked slow (open)
+# K756: one busy chunk gets its nodes marked slow
 
 **Found by** an independent test of storms (model-run).
 
@@ -10,6 +10,9 @@
 failed twice. In the run that was examined no replica moved, but the chunk's nodes became slow one after another, the first two as its primary. A primary counts about three times its backups' load.
 Accepting a single such node would hide a slow disk under the only busy primary.
 
-**To try.** Sample the service time of a log write, without its wait in the queue.
+**Fix.** Nodes now report the load of their disks separately, which is equal for the three replicas of a chunk. A disk with 1.5 times the median load is not judged if another with a similar load has a similar latency.
+Reads load only the primary, so a disk is not judged either, below 256 ms, at twice the load that any disk has recently served without a delay.
 
-**Test.** `test_busy_chunk_evicts_replicas_of_healthy_nodes`, expected to fail.
+**Cost.** Two slow disks under the same busy chunk hide each other while it is busy. So does a flood of reads hide a disk below 256 ms. A node of 0.3.0 reports no such load, and is judged as before.
+
+**Tests.** `SaturatedDiskTest.BusyChunkMakesNoNodeSlow`, `SlowDiskUnderTheOnlyBusyPrimaryIsFound` and `test_busy_chunk_evicts_replicas_of_healthy_nodes`. [K991](k991-full-logs-make-nodes-slow.md) remains.

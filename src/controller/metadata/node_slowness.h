@@ -19,6 +19,7 @@ struct LatencySamples {
     disk.AddCounts(report.disk_counts());
     scheduling.AddCounts(report.scheduling_counts());
     work_cost += report.work_cost();
+    disk_cost += report.disk_cost();
     bulk_bytes += report.bulk_bytes();
   }
 
@@ -26,6 +27,7 @@ struct LatencySamples {
   LatencyHistogram disk;
   LatencyHistogram scheduling;
   uint64_t work_cost = 0;
+  uint64_t disk_cost = 0;
   uint64_t bulk_bytes = 0;
 };
 

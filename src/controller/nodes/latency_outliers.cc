@@ -3,6 +3,8 @@
 #include <cmath>
 #include <span>
 
+#include "base/tuning.h"
+
 namespace cleat {
 namespace {
 
@@ -15,6 +17,10 @@ constexpr float kMinExcessShare = 0.02F;
 constexpr float kMinExcessSampleCount = 3;
 // A lower load in one period explains no latency.
 constexpr uint64_t kMinExplanatoryLoad = 64 * kMiB;
+// A lower load in one period saturates no disk.
+constexpr uint64_t kMinSaturatingDiskLoad = 4 * kMiB;
+// Disks under the same load differ by at most this many buckets.
+constexpr size_t kSimilarBucketDistance = 3;
 constexpr float kBaselineDecay = 1.0F / 16;
 constexpr uint64_t kToleratedLoadDecayPeriods = 16;
 
@@ -63,10 +69,11 @@ LatencyHistogram ComputeBaseline(const std::vector<NodeLatencies>& nodes,
   return baseline;
 }
 
-uint64_t ComputeMedianLoad(const std::vector<NodeLatencies>& nodes, std::vector<size_t> indexes) {
+uint64_t ComputeMedianLoad(const std::vector<NodeLatencies>& nodes, std::vector<size_t> indexes,
+                           uint64_t NodeLatencies::* load) {
   const auto median = indexes.begin() + std::ssize(indexes) / 2;
-  std::ranges::nth_element(indexes, median, {}, [&](size_t index) { return nodes[index].load; });
-  return nodes[*median].load;
+  std::ranges::nth_element(indexes, median, {}, [&](size_t index) { return nodes[index].*load; });
+  return nodes[*median].*load;
 }
 
 // Returns the number of buckets by which a node's own load may raise its latency: the square of its
@@ -92,7 +99,8 @@ std::vector<std::optional<LatencyExcess>> LatencyOutlierFinder::FindOutliers(
     earlier_baselines_.AddCounts(earlier_baselines_, -kBaselineDecay);
     earlier_baselines_.AddCounts(baseline);
   }
-  const uint64_t usual_load = std::max(ComputeMedianLoad(nodes, ranking), kMinExplanatoryLoad);
+  const uint64_t usual_load =
+      std::max(ComputeMedianLoad(nodes, ranking, &NodeLatencies::load), kMinExplanatoryLoad);
   // In this order, an outlier's links are excluded before its peers are examined.
   for (const size_t index : ranking) {
     excesses[index] =
@@ -100,7 +108,44 @@ std::vector<std::optional<LatencyExcess>> LatencyOutlierFinder::FindOutliers(
                               baseline, nodes[index].load, usual_load, tolerated_loads_[index]);
     if (excesses[index]) is_at_fault[index] = true;
   }
+  DiscountSaturatedDisks(nodes, baseline, excesses);
   return excesses;
+}
+
+// The latency of a saturated disk is its queue, which no multiple of the load bounds.
+void LatencyOutlierFinder::DiscountSaturatedDisks(
+    const std::vector<NodeLatencies>& nodes, const LatencyHistogram& baseline,
+    std::vector<std::optional<LatencyExcess>>& excesses) {
+  tolerated_disk_load_ -= tolerated_disk_load_ / kToleratedLoadDecayPeriods;
+  std::vector<size_t> loaded_indexes;
+  std::vector<std::pair<size_t, LatencyExcess>> delayed_nodes;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    const NodeLatencies& node = nodes[index];
+    if (node.disk_load == 0 || node.paths.front().histogram.IsEmpty()) continue;
+    loaded_indexes.push_back(index);
+    if (const auto excess =
+            FindExcess(node.paths.front().histogram, baseline, 0, kMinExcessShare)) {
+      if (!node.is_slow) delayed_nodes.emplace_back(index, *excess);
+    } else {
+      tolerated_disk_load_ = std::max(tolerated_disk_load_, node.disk_load);
+    }
+  }
+  if (delayed_nodes.empty()) return;
+  const uint64_t median_load = ComputeMedianLoad(nodes, loaded_indexes, &NodeLatencies::disk_load);
+  for (const auto& [index, excess] : delayed_nodes) {
+    const uint64_t load = nodes[index].disk_load;
+    if (load < std::max(median_load * 3 / 2, kMinSaturatingDiskLoad)) continue;
+    const auto is_similar = [&, own_index = index, own_excess = excess](const auto& other) {
+      const uint64_t other_load = nodes[other.first].disk_load;
+      return other.first != own_index && 2 * other_load >= load && other_load <= 2 * load &&
+             other.second.bucket_index + kSimilarBucketDistance >= own_excess.bucket_index;
+    };
+    // The replicas of a chunk share its writes, whereas only its primary has its reads.
+    if (std::ranges::any_of(delayed_nodes, is_similar) ||
+        (load >= 2 * tolerated_disk_load_ && excess.GetThreshold() < kSlowDiskLatency)) {
+      excesses[index].reset();
+    }
+  }
 }
 
 std::optional<LatencyExcess> LatencyOutlierFinder::FindUnexplainedExcess(

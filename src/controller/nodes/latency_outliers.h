@@ -16,8 +16,9 @@ struct NodeLatencies {
   };
 
   std::vector<Path> paths;
-  uint64_t load = 0;     // A higher cost than the median explains a higher latency.
-  bool is_slow = false;  // If so, its samples say nothing about other nodes.
+  uint64_t load = 0;       // A higher cost than the median explains a higher latency.
+  bool is_slow = false;    // If so, its samples say nothing about other nodes.
+  uint64_t disk_load = 0;  // Only for the latency of disks.
 };
 
 // Finds the nodes whose latency far exceeds that of the others. Its work is proportional to the
@@ -36,10 +37,15 @@ class LatencyOutlierFinder {
   std::optional<LatencyExcess> FindExcess(const LatencyHistogram& samples,
                                           const LatencyHistogram& baseline, size_t load_distance,
                                           float min_share) const;
+  // Clears the `excesses` of disks that may only be saturated.
+  void DiscountSaturatedDisks(const std::vector<NodeLatencies>& nodes,
+                              const LatencyHistogram& baseline,
+                              std::vector<std::optional<LatencyExcess>>& excesses);
 
   LatencyHistogram earlier_baselines_;  // Decays with each period that has a baseline.
   // Each node's load in its last period without an excess. It decays.
   std::vector<uint64_t> tolerated_loads_;
+  uint64_t tolerated_disk_load_ = 0;  // The same, for the highest `disk_load` of any node.
 };
 
 }  // namespace cleat

@@ -156,7 +156,10 @@ std::vector<NodeLatencies> SlowNodeDetector::CollectLocalLatencies(
   std::vector<NodeLatencies> latencies;
   for (const NodeState* node : state_.GetNodes()) {
     const LatencySamples& samples = node->latency_samples;
-    latencies.push_back({{{.histogram = samples.*histogram}}, samples.work_cost, node->is_slow});
+    latencies.push_back({.paths = {{.histogram = samples.*histogram}},
+                         .load = samples.work_cost,
+                         .is_slow = node->is_slow,
+                         .disk_load = histogram == &LatencySamples::disk ? samples.disk_cost : 0});
   }
   return latencies;
 }
