@@ -36,3 +36,14 @@ variants then passed in three runs each, which does not prove a bound.
 No node was judged slow in the 18 runs at 25%. The likely reason is that a probe is a small packet, on another connection than the writes. Wrong guess: that the
 [rule for a cluster that is short of CPU](../slow-nodes.md#all-nodes-short-of-cpu-k491) had caused the first failures, which were seen on two shared cores.
 The variants at 25 and 30% are now intermittent expected failures, with the same limit and workload. A probe of several segments would let the detector see such a link, and was not built.
+
+**Fixed.** The timeouts could not tell a lossy link from a slow one, so each had to be long, and they added up. The kernel can: `TCP_INFO` shows whether a connection is recovering from a retransmission timeout.
+
+- A primary gives way after 1 s, instead of 5 s, if its connections to both backups are in that state.
+- A probe counts as 200 ms while a lane of large messages to its peer is in that state. The slow-node detector can then move all primaries, including those whose writes have not arrived yet.
+
+Larger probes were rejected: on a link that loses every large packet, they would block the lane of seals and commits.
+
+On a busy machine, ten runs at 25% waited for 4.3 to 18.3 s before, and for 4.3 to 5.6 s afterwards. Ten at 30% then waited for 4.3 to 6.4 s. All four variants must pass again. The simulator has no TCP, so only they test it.
+
+**Cost.** Up to 30 `getsockopt` and 30 `ioctl` calls a second for each peer of a shard, and at most 300 of each in all. A link whose congestion causes TCP timeouts counts as lossy.

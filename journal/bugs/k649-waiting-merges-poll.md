@@ -1,4 +1,4 @@
-# K649: waiting merges saturated their shard (narrowed, still open)
+# K649: waiting merges saturated their shard
 
 **Found by** an independent test of storms (model-run).
 
@@ -11,7 +11,10 @@ while the member is silent. New epochs had also let the other member try, so the
 
 **Cost.** A waiting chunk still has that poll, and an entry in each heartbeat.
 
-**What remains.** On a machine with a load average near 100 on 32 cores, the test passed four times, and then stalled twice, for 34.9 and 16.0 s. In the first of those, thousands of chunks released their first epoch with
-"recovery makes no progress". The likely cause is the first round of seals, grants and reports of all chunks at once, which has no order or limit. That was not profiled. The test is marked as intermittent.
+**What remained.** On a machine with a load average near 100 on 32 cores, the test passed four times, and then stalled twice, for 34.9 and 16.0 s. In the first of those, thousands of chunks released their first epoch with
+"recovery makes no progress". The likely cause is the first round of seals, grants and reports of all chunks at once, which has no order or limit. That was not profiled.
+
+**Second fix.** A shard runs at most 256 recoveries of idle chunks, each of which holds its turn for at most 250 ms. A request starts its chunk's recovery at once. With both chunkservers and three busy loops on one core,
+the write waited for 36.7 s before (one run), and for 12.1 and 12.4 s afterwards, with no epoch beyond the first of each chunk. If recoveries stall, idle chunks now begin theirs at 1,000 a second on each shard.
 
 **Tests.** `WitnessTest.WaitingMergeKeepsItsEpochAndSendsNoSeals` and `MemberThatReachesTheThirdOneTakesTheMerge`, and `test_waiting_merges_starve_other_volume` with real processes.

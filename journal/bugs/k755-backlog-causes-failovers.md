@@ -1,14 +1,27 @@
-# K755: a backlog over many chunks causes failovers (open)
+# K755: a backlog over many chunks causes failovers
 
 **Found by** an independent test of storms (model-run).
 
 **How it shows.** Four volumes of 300 chunks with 8,000 writes in progress each cause about 5,000 failovers in 30 s, on disks that queue.
 
-**Cause (inferred).** Each chunk has its own window, so a disk's queue grows with the number of chunks. The stall detectors see one chunk, and take that queue for a hung disk.
+**Cause.** Each chunk has its own window, so a disk's queue grows with the number of chunks. The stall detectors see one chunk, and take that queue for a hung disk.
 
 **Failed attempt.** A primary refused small backlog writes with `kOverloaded` while its log's queue delay exceeded 250 ms plus two write latencies. One run had 864 failovers, on a machine
 with four runnable threads for each core, and no baseline under that load. Most of the logged ones were "recovery makes no progress". The gate sees no backup's queue, and was not kept.
 
-**To try.** The gate, together with counting the log's completions for any chunk as progress, in a follower's status and in a recovery.
+**Fix.** No gate. The detectors now count the disk's progress for other chunks:
 
-**Test.** `test_backlog_on_many_chunks_causes_failovers`, expected to fail.
+| A record waits for | It has not stalled while |
+| --- | --- |
+| The primary's log | That disk completes any write each second |
+| A backup's log | The backup's status says the same of its disk, in a trailer that 0.3.0 ignores |
+| Log space, at any member | Checkpoints write. That had counted for only 10 s, and not at all for a fetched record |
+
+The writer would have reported the primary after 8 s instead, so the primary answers its oldest queued record with `overloaded` every 4 s. A write that has lacked log space for 10 s gets a commit's priority.
+
+**Failed attempt.** At first a log write of over 1 s still counted as a hang, and log space for only 10 s. The reproduction then had 1,564 failovers, against 3,445 before.
+
+**Cost.** One hung log write among others that complete now ends the epoch after 5 s instead of 1 s. A slow disk with a full log loses its primaries only through the slow-node detector.
+The queues are as long as before, so a real failover under such a backlog can still take several epochs.
+
+**Tests.** `SaturatedDiskTest.LongQueuesOfTheLogsCauseNoFailover`, `FullLogsCauseNoFailover` and `test_backlog_on_many_chunks_causes_failovers`.

@@ -56,6 +56,8 @@ inline constexpr Duration kLateReplyTime = 2 * kPromptReplyTime;
 inline constexpr Duration kResendDelay = 500ms;
 // A primary gives up on a follower, a disk write or a recovery without progress for this long.
 inline constexpr Duration kStallTimeout = 1s;
+// A record that has waited this long for a disk that serves others is queued behind their load.
+inline constexpr Duration kQueuedRecordDelay = kStallTimeout / 2;
 // A follower that stays behind for this long is not in sync.
 inline constexpr Duration kMaxFollowerLag = 1s;
 // A disk read that spans one whole period has stalled.

@@ -123,6 +123,13 @@ struct StatusMessage {
   uint8_t is_blocked_by_damage : 7 = 0;  // See ImageCopier::IsBlockedByDamage.
 };
 
+// The trailer of a status, while a record is queued for the follower's disk (kQueuedRecordDelay).
+// Earlier releases read only its first field.
+struct QueuedRecordTrailer {
+  Duration disk_latency{};
+  uint64_t has_queued_record = 1;
+};
+
 // D2. It is returned unchanged if the recipient has sealed exactly `address.epoch`.
 struct ConfirmMessage {
   ReplicaAddress address;

@@ -15,12 +15,17 @@ bool PrimaryHealth::StallDetector::IsStalled(bool expects_change, uint64_t value
 }
 
 Status PrimaryHealth::CheckProgress(const Sample& sample, Instant now) {
+  const bool awaits_local_log = local_queue_wait_.IsStalled(
+      sample.local_contiguous_seq < sample.last_seq, sample.local_contiguous_seq, now);
+  has_queued_record_ =
+      (awaits_local_log && sample.is_store_advancing) || sample.is_queued_at_backup;
   if (commit_stall_.IsStalled(sample.has_uncommitted, sample.commit_count, now) &&
       !sample.has_responsive_backup) {
     return {StatusCode::kUnavailable, "no backup answers"};
   }
   if (local_stall_.IsStalled(sample.local_contiguous_seq < sample.stable_seq,
-                             sample.local_contiguous_seq, now)) {
+                             sample.local_contiguous_seq, now) &&
+      !sample.is_store_advancing) {
     return {StatusCode::kUnavailable, "the local disk makes no progress"};
   }
   // The delay limits the rate of new epochs if reads fail on every replica.
@@ -40,9 +45,9 @@ Status PrimaryHealth::CheckProgress(const Sample& sample, Instant now) {
   if (sample.has_stalled_read ||
       checkpoint_stall_.IsStalled(sample.awaits_checkpoint, sample.checkpoint_progress, now,
                                   min_timeout) ||
-      write_stall_.IsStalled(
-          (sample.has_uncommitted || sample.lacks_log_space) && !sample.awaits_full_backup,
-          sample.commit_count + sample.backup_progress, now, min_timeout)) {
+      write_stall_.IsStalled((sample.has_uncommitted || sample.lacks_log_space) &&
+                                 !sample.awaits_full_backup && !has_queued_record_,
+                             sample.commit_count + sample.backup_progress, now, min_timeout)) {
     return {StatusCode::kUnavailable, "reads or writes make no progress"};
   }
   if (confirm_stall_.IsStalled(sample.has_unconfirmed_read, sample.confirmed_round, now)) {

@@ -23,6 +23,9 @@ class PrimaryHealth {
     bool awaits_full_backup = false;  // It might not start another epoch, so reads would stop too.
     Seq local_contiguous_seq = 0;
     Seq stable_seq = 0;
+    Seq last_seq = 0;
+    bool is_store_advancing = false;   // The local disk serves other records.
+    bool is_queued_at_backup = false;  // A record waits for a backup's disk, which does so too.
     bool awaits_checkpoint = false;
     uint64_t checkpoint_progress = 0;
     bool has_stalled_disk = false;
@@ -38,6 +41,8 @@ class PrimaryHealth {
 
   // Call periodically while any request is open. Fails with the reason to release the epoch.
   Status CheckProgress(const Sample& sample, Instant now);
+  // Whether, in the last sample, a record waited behind the load of a member's disk.
+  bool HasQueuedRecord() const { return has_queued_record_; }
 
  private:
   // Detects a value that has stayed the same while it was expected to change.
@@ -53,6 +58,8 @@ class PrimaryHealth {
   };
 
   Instant start_time_;
+  bool has_queued_record_ = false;
+  StallDetector local_queue_wait_{kQueuedRecordDelay};
   StallDetector commit_stall_;
   StallDetector local_stall_;
   StallDetector disk_stall_;

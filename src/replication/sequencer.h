@@ -57,7 +57,12 @@ class Sequencer {
   void RetryWaiting();
   // Refuses the requests that were already waiting at the previous call.
   void ExpireWaiting();
+  // Answers the waiters of the oldest uncommitted record with a transient error. The record stays.
+  void AnswerOldestRecord(const Status& status) {
+    if (HasUncommitted()) uncommitted_.begin()->second.waiters.Finish(status);
+  }
 
+  Seq GetCommittedPrefix() const;
   Seq GetStableSeq() const { return commits_.GetStableSeq(); }
   Seq GetLastSeq() const { return commits_.GetLastSeq(); }
   const SnapshotTable& GetCommittedSnapshots() const { return requests_.GetSnapshots(); }
@@ -106,7 +111,6 @@ class Sequencer {
   // Fails if the fence has the highest writer epoch, which another open may have brought (W7).
   Status CheckFenceOwner(const Submission& fence) const;
   // Every record through the result is committed.
-  Seq GetCommittedPrefix() const;
   // For a retry. The request table does not keep the seq of a request.
   Acknowledgment FindAcknowledgment(RequestKey key) const;
   // Returns the result of a request that needs no new record.

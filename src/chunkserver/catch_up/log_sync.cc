@@ -152,8 +152,9 @@ Task<Status> LogSync::StoreRecords(std::vector<Record> records, bool is_staged) 
     records.erase(std::ranges::find_if(records, has_payload), records.end());
     if (records.empty()) co_return Status(StatusCode::kNoSpace, "the disk is full");
   }
-  const auto store_records = is_staged ? StageRecords : LogFetchedRecords;
-  CLEAT_CO_RETURN_IF_ERROR(co_await store_records(session_, std::move(records)));
+  const Task<Status> stored = is_staged ? StageRecords(session_, std::move(records))
+                                        : LogFetchedRecords(session_, std::move(records));
+  CLEAT_CO_RETURN_IF_ERROR(co_await stored);
   session_.RecordStep();
   co_return Status();
 }

@@ -45,16 +45,20 @@ Task<Status> AppendRecords(const SyncSession& session, std::vector<Record> recor
   co_return Status();
 }
 
-Task<Status> WaitForLogSpace(const Replica& replica, uint64_t payload_bytes) {
+Task<Status> WaitForLogSpace(SyncSession& session, uint64_t payload_bytes) {
+  const Replica& replica = session.GetReplica();
   const ShardContext& context = replica.GetContext();
   const Instant deadline = context.Now() + kTransferTimeout;
-  while (true) {
+  for (uint64_t written_bytes = context.store.GetStats().image_bytes_written;;) {
     const Status capacity = context.store.RequestCapacity(
         replica.GetChunk(), payload_bytes, /*extends_prefix=*/true, LogPriority::kRequired);
     if (capacity.code() != StatusCode::kUnavailable || context.Now() >= deadline) {
       co_return capacity;
     }
     co_await Sleep(context.runtime.clock, kConditionPollInterval);
+    const uint64_t previous_bytes =
+        std::exchange(written_bytes, context.store.GetStats().image_bytes_written);
+    if (written_bytes != previous_bytes) session.RecordStep();  // Checkpoints free space.
   }
 }
 
@@ -110,7 +114,7 @@ Task<Status> StageRecords(const SyncSession& session, std::vector<Record> record
   co_return co_await AppendRecords(session, std::move(records), /*uses_reserve=*/!fits);
 }
 
-Task<Status> LogFetchedRecords(const SyncSession& session, std::vector<Record> records) {
+Task<Status> LogFetchedRecords(SyncSession& session, std::vector<Record> records) {
   Replica& replica = session.GetReplica();
   if (!replica.GetContext()
            .store.CheckCapacity(records.front().payload.size(), /*extends_prefix=*/true)
@@ -119,7 +123,7 @@ Task<Status> LogFetchedRecords(const SyncSession& session, std::vector<Record> r
       (co_await replica.GetStored().GetOverflowLog().AppendOutsideLog(records)).ok()) {
     co_return Status();
   }
-  CLEAT_CO_RETURN_IF_ERROR(co_await WaitForLogSpace(replica, records.front().payload.size()));
+  CLEAT_CO_RETURN_IF_ERROR(co_await WaitForLogSpace(session, records.front().payload.size()));
   co_return co_await AppendRecords(session, std::move(records), /*uses_reserve=*/true);
 }
 

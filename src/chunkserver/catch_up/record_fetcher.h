@@ -16,6 +16,6 @@ Task<Result<std::vector<Record>>> FetchRecords(SyncSession& session, LogRuns run
 // Each makes the first of `records` durable, as many as there is room for. Staged records wait for
 // the start of an epoch (R3). The others belong to the epoch that the replica has started.
 Task<Status> StageRecords(const SyncSession& session, std::vector<Record> records);
-Task<Status> LogFetchedRecords(const SyncSession& session, std::vector<Record> records);
+Task<Status> LogFetchedRecords(SyncSession& session, std::vector<Record> records);
 
 }  // namespace cleat

@@ -227,13 +227,11 @@ bool Follower::MayUseReserve(const BacklogEntry& entry) const {
 
 Task<> Follower::DrainBacklog() {
   const ShardContext& context = replica_.GetContext();
-  for (uint64_t progress = context.GetStoreProgress(); !backlog_.empty();) {
+  for (uint64_t progress = context.GetStoreProgress(0ns); !backlog_.empty();) {
     co_await Sleep(context.runtime.clock, kConditionPollInterval);
-    const uint64_t previous_progress = std::exchange(progress, context.GetStoreProgress());
-    if (progress != previous_progress &&
-        context.Now() - backlog_.front().arrival_time < kMaxLogSpaceWait) {
-      sync_.RecordStep();
-    }
+    const Duration wait_time = context.Now() - backlog_.front().arrival_time;
+    const uint64_t previous_progress = std::exchange(progress, context.GetStoreProgress(wait_time));
+    if (progress != previous_progress) sync_.RecordStep();
     while (!backlog_.empty()) {
       BacklogEntry& entry = backlog_.front();
       Status capacity = CheckCapacity(entry.record);
@@ -339,6 +337,14 @@ void Follower::SetPrimary(const std::shared_ptr<Channel>& channel, ReplicaId pri
   sync_.SetSources({{channel, primary_id}});
 }
 
+bool Follower::HasQueuedRecord() const {
+  if (pending_records_.empty()) return false;
+  ShardContext& context = replica_.GetContext();
+  const Instant now = context.Now();
+  return now - pending_records_.begin()->second.start_time >= kQueuedRecordDelay &&
+         context.IsStoreAdvancing(now);
+}
+
 void Follower::SendStatus(Channel& channel, Seq durable_seq) {
   CLEAT_CHECK(replica_.GetSealedEpoch() == epoch_);  // R1: a seal ends all acknowledgments.
   if (replica_.GetState().contiguous_seq >= rejoin_seq_) replica_.SetConfirmed(true);
@@ -350,8 +356,11 @@ void Follower::SendStatus(Channel& channel, Seq durable_seq) {
   // Its prefix may pass the floor before that is durable, and must not count as complete (P1).
   if (floor_task_.IsRunning()) status.is_partial = 1;
   const Duration disk_latency = replica_.GetContext().store.GetStats().backlog_write_latency;
+  Buffer trailer = HasQueuedRecord()
+                       ? Buffer::CopyFrom(ViewBytes(QueuedRecordTrailer{disk_latency}))
+                       : EncodeDiskLatency(disk_latency);
   SendNotification(channel, kStatus,
-                   {.body = status, .trailer = EncodeDiskLatency(disk_latency), .is_urgent = true});
+                   {.body = status, .trailer = std::move(trailer), .is_urgent = true});
 }
 
 }  // namespace cleat

@@ -57,6 +57,8 @@ class Follower {
   Task<> StartEpoch(MergedLog log, FloorTerms terms);
   Task<> CatchUp();
   void SetPrimary(const std::shared_ptr<Channel>& channel, ReplicaId primary_id, bool is_urgent);
+  // See kQueuedRecordDelay.
+  bool HasQueuedRecord() const;
   void SendStatus(Channel& channel, Seq durable_seq);
 
   Replica& replica_;

@@ -60,6 +60,8 @@ class FollowerLink {
   void RecordProbeLatency(Duration latency) const { lanes_->RecordProbeLatency(latency); }
   // As of the latest status.
   Duration GetDiskLatency() const { return disk_latency_; }
+  // Whether it is responsive, and its latest status had a QueuedRecordTrailer.
+  bool HasQueuedRecord(Instant now) const { return has_queued_record_ && IsResponsive(now); }
   // It needs the records after this seq.
   Seq GetNeededSeq() const { return needed_seq_; }
   void RaiseNeededSeq(Seq seq) { needed_seq_ = std::max(needed_seq_, seq); }
@@ -113,6 +115,7 @@ class FollowerLink {
   std::shared_ptr<MonitoredLanes> lanes_;
   StatusMessage status_;
   Duration disk_latency_{};
+  bool has_queued_record_ = false;
   FollowerProgress progress_;
   uint64_t repair_step_count_ = 0;  // At the last Poll.
   Seq needed_seq_;

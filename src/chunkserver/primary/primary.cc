@@ -56,13 +56,39 @@ Task<Result<Packet<Empty>>> Primary::ConnectToFollowers() const {
 }
 
 void Primary::BeginRecovery() {
-  if (!pending_grant_ || phase_ == PrimaryPhase::kReleased) return;
-  Grant grant = *std::exchange(pending_grant_, std::nullopt);
-  const auto own = std::ranges::find(grant.members, replica_.GetId(), &Member::replica_id);
-  CLEAT_CHECK(own != grant.members.end());
+  if (!pending_grant_ || recovery_turn_.IsRunning() || phase_ == PrimaryPhase::kReleased) return;
+  const std::vector<Member>& members = pending_grant_->members;
+  const auto own = std::ranges::find(members, replica_.GetId(), &Member::replica_id);
+  CLEAT_CHECK(own != members.end());
   replica_.GetVolume().clients.AnnounceRoute(replica_.GetChunk(), epoch_, own->endpoint);
+  if (has_request_) return StartRecovery();
+  recovery_turn_ = StartRecoveryInTurn();
+}
+
+Task<> Primary::StartRecoveryInTurn() {
+  const Task<Semaphore::Permit> turn = context_.idle_recoveries.Acquire();
+  const bool is_queued = !turn.IsDone();
+  const Semaphore::Permit permit = co_await turn;
+  // The permit may come from another Primary's destructor.
+  if (is_queued) co_await context_.runtime.executor.Yield();
+  StartRecovery();
+  co_await Sleep(context_.runtime.clock, kMaxRecoveryTurn);
+}
+
+void Primary::StartRecovery() {
   quorum_wait_time_ = progress_time_ = context_.Now();
-  recovery_ = Recover(std::move(grant));
+  recovery_ = Recover(*std::exchange(pending_grant_, std::nullopt));
+  SchedulePoll(kRequestTickInterval);
+}
+
+void Primary::RecordRequest(Instant time) {
+  request_time_ = time;
+  has_request_ = true;
+  if (pending_grant_ && recovery_turn_.IsRunning()) {
+    CLEAT_COVER("request_started_queued_recovery");
+    recovery_turn_ = {};
+    StartRecovery();
+  }
   SchedulePoll(kRequestTickInterval);
 }
 
@@ -89,6 +115,7 @@ void Primary::Release(const Status& reason) {
       "chunk {}: released epoch {}: {}", replica_.GetChunk(), epoch_, reason);
   // Before the refusals, which would send the clients to the controller.
   if (successor_) AnnounceRelease(replica_, epoch_, *successor_);
+  recovery_turn_ = {};
   recovery_ = {};
   witness_ = {};
   poll_.Cancel();
@@ -102,8 +129,7 @@ ServingPrimary* Primary::AcceptRequest(uint64_t payload_bytes, const ClientReply
   if (phase_ == PrimaryPhase::kReleased) return nullptr;
   if (reply.IsDataRequest()) ++request_count_;
   request_bytes_ += payload_bytes;
-  request_time_ = reply.GetReceiveTime();
-  SchedulePoll(kRequestTickInterval);
+  RecordRequest(reply.GetReceiveTime());
   return serving_.get();
 }
 
@@ -116,8 +142,7 @@ void Primary::HoldRequest(uint64_t payload_bytes, Request request) {
 
 StableSnapshots Primary::MarkSnapshots(const SnapshotTable& target) {
   if (!serving_) return {};
-  request_time_ = context_.Now();
-  SchedulePoll(kRequestTickInterval);
+  RecordRequest(context_.Now());
   return {serving_->MarkSnapshots(target), serving_->GetStableSeq()};
 }
 
@@ -304,6 +329,7 @@ void Primary::StartServing() {
   serving_ =
       std::make_unique<ServingPrimary>(replica_, epoch_, group_, log_->last_seq, min_writer_epoch_);
   if (witness_.report) serving_->DelayReads(*std::exchange(witness_.report, std::nullopt));
+  recovery_turn_ = {};
   replica_.SetServedEpoch(epoch_);
   replica_.ResetSyncTimeouts();
   if (is_membership_stored_) SetPhase(PrimaryPhase::kServing);
@@ -330,6 +356,7 @@ void Primary::SchedulePoll(Duration interval) {
 
 void Primary::Poll() {
   if (pending_grant_) return;
+  if (witness_.request) recovery_turn_ = {};
   const Instant now = context_.Now();
   Status status = serving_ ? serving_->Poll(now) : PollRecovery(now);
   if (status.ok() && serving_) status = CheckSendRate(now);
@@ -395,6 +422,10 @@ bool Primary::AwaitsSilentWitness(Instant now) const {
 Status Primary::CheckSendRate(Instant now) {
   const Duration wait_time = now - quorum_wait_time_.value_or(now);
   if (wait_time < kStallTimeout) send_sample_.reset();
+  if (wait_time >= kStallTimeout && group_.HasOnlyLossyVoters(now) &&
+      replica_.TryBeginSpeculativeRelease()) {
+    return {StatusCode::kUnavailable, "the links to both backups lose packets"};
+  }
   if (wait_time < (send_sample_ ? kSlowSendTimeout : kStallTimeout)) return {};
   SendSample sample;
   for (const ReplicaGroup::Link& voter : group_.GetVoters()) {

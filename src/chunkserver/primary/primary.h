@@ -71,6 +71,10 @@ class Primary {
     uint64_t queue_step_count = 0;
   };
 
+  // Without this limit, the recoveries of idle chunks would delay those that clients wait for.
+  Task<> StartRecoveryInTurn();
+  void StartRecovery();
+  void RecordRequest(Instant time);
   Task<> Recover(Grant grant);
   // Keeps serving until few enough of the shard's other chunks are being handed over.
   Task<> HandOver();
@@ -113,6 +117,7 @@ class Primary {
   std::optional<Instant> handover_deadline_;
   Instant progress_time_;
   Instant request_time_;
+  bool has_request_ = false;
   uint32_t sync_step_count_ = 0;
   uint64_t request_count_ = 0;
   uint64_t request_bytes_ = 0;
@@ -125,6 +130,7 @@ class Primary {
   Duration poll_interval_{};
   BatchQueue::Entry poll_{[this] { Poll(); }};
   Task<> recovery_;
+  Task<> recovery_turn_;
   Task<> handover_;
 };
 

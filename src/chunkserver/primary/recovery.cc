@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "base/check.h"
 #include "base/test_hooks.h"
 #include "base/tuning.h"
@@ -199,21 +201,51 @@ Task<> ExcludeDamagedReplica(const Replica& replica, const Grant& grant, SealRou
   ExcludeReply(grant, round, id);
 }
 
-// The records that the last primary could not replicate would probably be as slow to fetch. If the
-// other two are intact and whole, they can serve without those.
+uint64_t CountMissingRecords(const MergedLog& log, const LogSummary& summary) {
+  const StartPlan plan = PlanStart(log, summary, /*image_valid_at=*/0);
+  if (plan.needs_copy) return kMaxSeq;
+  uint64_t record_count = 0;
+  for (const LogRun& run : plan.missing) {
+    if (run.epoch != log.epoch) record_count += run.last_seq - run.first_seq + 1;
+  }
+  return record_count;
+}
+
+// Whether it could be the primary of `log` at once, beside a partial backup.
+bool IsCurrentMember(const SealReply& reply, const MergedLog& log) {
+  return reply.flags.is_partial == 0 &&
+         CountMissingRecords(log, reply.log) <= kMaxRecordsPastPrefix;
+}
+
+// Returns the last primary of the log that `replies` would merge, if it has stalled, or null.
+const SealReply* FindStalledPrimary(const std::vector<SealReply>& replies) {
+  const Epoch merged_epoch = std::ranges::max(
+      replies | std::views::transform([](const auto& reply) { return reply.log.started_epoch; }));
+  const auto stalled = std::ranges::find_if(replies, [merged_epoch](const SealReply& reply) {
+    return reply.flags.has_stalled_as_primary != 0 && reply.log.started_epoch == merged_epoch;
+  });
+  return stalled == replies.end() ? nullptr : &*stalled;
+}
+
+// The records that the last primary could not replicate would probably be as slow to fetch. The
+// other two can serve without those, unless they have damage or would first need a long transfer.
 Task<> ExcludeStalledPrimary(const Replica& replica, const Grant& grant, SealRound& round) {
-  const auto has_stalled = [](const SealReply& reply) {
-    return reply.flags.has_stalled_as_primary != 0;
-  };
-  if (std::ranges::none_of(round.replies, has_stalled) || !grant.required_seals.empty()) co_return;
+  if (FindStalledPrimary(round.replies) == nullptr || !grant.required_seals.empty()) co_return;
   if (!co_await WaitForAllReplies(replica.GetContext().runtime.clock, round)) co_return;
-  if (std::ranges::any_of(round.replies, [](const SealReply& reply) {
-        return reply.has_damaged_image || reply.flags.is_partial != 0;
-      })) {
+  const SealReply* stalled = FindStalledPrimary(round.replies);
+  if (stalled == nullptr || std::ranges::any_of(round.replies, &SealReply::has_damaged_image)) {
+    co_return;
+  }
+  std::vector<SealReply> others = round.replies;
+  others.erase(others.begin() + (stalled - round.replies.data()));
+  const MergedLog log = MergeReplies(others, replica.GetSealedEpoch());
+  if (std::ranges::any_of(others, [](const auto& reply) { return reply.flags.is_partial != 0; }) &&
+      std::ranges::none_of(others,
+                           [&](const auto& reply) { return IsCurrentMember(reply, log); })) {
     co_return;
   }
   CLEAT_COVER("merge_excluded_stalled_primary");
-  ExcludeReply(grant, round, std::ranges::find_if(round.replies, has_stalled)->replica_id);
+  ExcludeReply(grant, round, stalled->replica_id);
 }
 
 Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, const Grant& grant,
@@ -343,16 +375,6 @@ bool NeedsCopy(const Replica& replica, const MergedLog& log) {
          PlanStart(log, replica.SummarizeLog(), state.image_valid_at).needs_copy;
 }
 
-uint64_t CountMissingRecords(const MergedLog& log, const LogSummary& summary) {
-  const StartPlan plan = PlanStart(log, summary, /*image_valid_at=*/0);
-  if (plan.needs_copy) return kMaxSeq;
-  uint64_t record_count = 0;
-  for (const LogRun& run : plan.missing) {
-    if (run.epoch != log.epoch) record_count += run.last_seq - run.first_seq + 1;
-  }
-  return record_count;
-}
-
 // P5. Whether another member of the merge lacks less than half of the records that this one does.
 bool HasBetterCandidate(const Replica& replica, const std::vector<SealReply>& replies,
                         const MergedLog& log) {
@@ -369,10 +391,8 @@ bool HasAbsentRecords(Replica& replica, const MergedLog& log) {
 
 // Returns a member that could serve at once, with the local replica as a partial backup, or null.
 const SealReply* FindCurrentMember(const std::vector<SealReply>& replies, const MergedLog& log) {
-  const auto reply = std::ranges::find_if(replies, [&](const SealReply& other) {
-    return other.lanes && other.flags.is_partial == 0 &&
-           CountMissingRecords(log, other.log) <= kMaxRecordsPastPrefix;
-  });
+  const auto reply = std::ranges::find_if(
+      replies, [&](const SealReply& other) { return other.lanes && IsCurrentMember(other, log); });
   return reply == replies.end() ? nullptr : &*reply;
 }
 

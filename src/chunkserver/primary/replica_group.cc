@@ -85,6 +85,12 @@ bool ReplicaGroup::HasMissingVoter(Instant now) const {
              [&](const Link& voter) { return voter->IsLost() || !voter->IsResponsive(now); });
 }
 
+bool ReplicaGroup::HasOnlyLossyVoters(Instant now) const {
+  return CountSupportingVoters(now) == GetVoters().size() &&
+         std::ranges::all_of(
+             GetVoters(), [](const Link& voter) { return voter->GetLanes()->IsRetransmitting(); });
+}
+
 bool ReplicaGroup::IsReplicatedThrough(Seq seq) const {
   return std::ranges::all_of(links_, [seq](const Link& link) {
     return link->IsInSync() && link->GetStatus().contiguous_seq >= seq &&

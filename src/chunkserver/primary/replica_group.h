@@ -37,6 +37,8 @@ class ReplicaGroup {
   bool HasAvailableVoter(Instant now) const;
   // Whether a voter is lost or does not answer.
   bool HasMissingVoter(Instant now) const;
+  // Whether both voters answer pings, while the links to both lose many packets.
+  bool HasOnlyLossyVoters(Instant now) const;
   // Whether every follower is in sync, has disk space, and has acknowledged the log through `seq`.
   bool IsReplicatedThrough(Seq seq) const;
   // Whether a quorum, counting this replica, has disk space for more writes.

@@ -172,19 +172,36 @@ Status ServingPrimary::Poll(Instant now) {
                              StatusCode::kUnavailable) {
     refused_record_.reset();
   }
-  return health_.CheckProgress(SampleHealth(now), now);
+  CLEAT_RETURN_IF_ERROR(health_.CheckProgress(SampleHealth(now), now));
+  ReportQueuedRecord(now);
+  return {};
+}
+
+// Otherwise the writer would report this primary after kHeldWriteTimeout. Its retry joins the
+// record.
+void ServingPrimary::ReportQueuedRecord(Instant now) {
+  const Seq prefix_seq = sequencer_.GetCommittedPrefix();
+  if (std::exchange(polled_prefix_seq_, prefix_seq) != prefix_seq || !HasUncommitted()) {
+    prefix_time_ = now;
+  }
+  if (now - prefix_time_ < kHeldWriteTimeout / 2 || !health_.HasQueuedRecord()) return;
+  CLEAT_COVER("queued_record_reported_as_overload");
+  prefix_time_ = now;
+  sequencer_.AnswerOldestRecord({StatusCode::kOverloaded, "the write is queued for the disks"});
 }
 
 PrimaryHealth::Sample ServingPrimary::SampleHealth(Instant now) {
   uint64_t backup_progress = 0;
   // The records of other chunks may fill the lanes, and hold the log's space until they commit.
   uint64_t queue_step_count = 0;
+  bool is_queued_at_backup = false;
   for (const ReplicaGroup::Link& voter : group_.GetVoters()) {
     backup_progress += voter->GetStatus().sync_step_count + voter->GetStatus().contiguous_seq;
     queue_step_count += voter->CountQueueSteps();
+    is_queued_at_backup |= voter->HasQueuedRecord(now);
   }
-  if (refused_record_ && !HasUncommitted() && now - refusal_time_ < kMaxLogSpaceWait) {
-    store_progress_ = context_.GetStoreProgress();
+  if (refused_record_ && !HasUncommitted()) {
+    store_progress_ = context_.GetStoreProgress(now - refusal_time_);
   }
   const bool awaits_checkpoint = refused_record_ && !context_.CheckLogHeadroom().ok();
   return {
@@ -196,6 +213,9 @@ PrimaryHealth::Sample ServingPrimary::SampleHealth(Instant now) {
       .awaits_full_backup = !group_.HasSpace(now) && !context_.store.IsLowOnSpace(),
       .local_contiguous_seq = replica_.GetState().contiguous_seq,
       .stable_seq = sequencer_.GetStableSeq(),
+      .last_seq = GetLastSeq(),
+      .is_store_advancing = context_.IsStoreAdvancing(now),
+      .is_queued_at_backup = is_queued_at_backup,
       .awaits_checkpoint = awaits_checkpoint,
       .checkpoint_progress =
           awaits_checkpoint ? context_.store.GetStats().image_bytes_written + queue_step_count : 0,
@@ -259,6 +279,9 @@ Status ServingPrimary::CheckAdmission(Record& record) {
 }
 
 Status ServingPrimary::CheckCapacity(uint64_t payload_bytes, WorkClass work_class) const {
+  if (refused_record_ && context_.Now() - refusal_time_ >= kMaxLogSpaceWait) {
+    work_class = WorkClass::kForeground;
+  }
   return context_.store.RequestCapacity(replica_.GetChunk(), payload_bytes,
                                         sequencer_.GetStableSeq() == GetLastSeq(),
                                         GetLogPriority(work_class));

@@ -85,6 +85,7 @@ class ServingPrimary final : private Sequencer::Host {
   bool IsLeaseUsable(Instant now) const;
   Status CheckCapacity(uint64_t payload_bytes, WorkClass work_class) const;
   PrimaryHealth::Sample SampleHealth(Instant now);
+  void ReportQueuedRecord(Instant now);
   Task<> ServeVerify(uint64_t offset, bool returns_finding, ClientReply reply,
                      ByteBudget::Reservation reservation);
 
@@ -109,6 +110,8 @@ class ServingPrimary final : private Sequencer::Host {
   Instant refusal_time_;         // Since when there has been such a record, and no commit.
   uint64_t store_progress_ = 0;  // As of the last time that it counted for that record.
   uint64_t commit_count_ = 0;
+  Seq polled_prefix_seq_ = 0;
+  Instant prefix_time_ = start_time_;  // Of its last change, or the last ReportQueuedRecord.
   Instant next_expiry_time_;
   Task<> scrubs_;
   ReadService reads_;

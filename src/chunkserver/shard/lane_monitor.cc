@@ -50,6 +50,12 @@ Task<> LaneMonitor::ExchangeBarrier(Instant send_time) {
   }
 }
 
+bool MonitoredLanes::IsRetransmitting() const {
+  return std::ranges::any_of(
+      std::array{Lane::kBacklog, Lane::kBulk, Lane::kRepair},
+      [this](Lane lane) { return GetChannel(lane)->SampleTransfer().is_retransmitting; });
+}
+
 struct MonitoredLanes::ReachabilityCheck {
   Task<> CallUntilAnswered(Rpc& rpc, Clock& clock, std::shared_ptr<Channel> channel) {
     for (Duration timeout = kPromptReplyTime;; co_await Sleep(clock, kRecoveryRetryDelay)) {

@@ -70,6 +70,10 @@ class MonitoredLanes {
   Duration GetProbeLatency() const { return probe_latency_; }
   void RecordProbeLatency(Duration latency) { probe_latency_ += (latency - probe_latency_) / 16; }
 
+  // Whether a lane of large messages has lost so many packets that TCP has timed out. A link that
+  // is only slow or busy does not cause that.
+  bool IsRetransmitting() const;
+
   // Completes once the peer's shard has answered a call. All waiters share those calls.
   Task<> WaitUntilReachable(Rpc& rpc, Clock& clock);
 

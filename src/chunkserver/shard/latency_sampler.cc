@@ -8,6 +8,7 @@ namespace {
 // The mean time between samples under load. It doubles with each sample that finds the shard idle.
 constexpr Duration kMinSampleInterval = 10ms;
 constexpr Duration kMaxSampleInterval = 100ms;
+constexpr Duration kRetransmissionTimeout = 200ms;  // The minimum of Linux's TCP.
 constexpr uint64_t kUsualRequestBytes = 32 * kKiB;
 
 // Detects a log whose recent records exceed kMaxSmallPayloadBytes on average.
@@ -55,10 +56,11 @@ proto::LatencyReport LatencySampler::TakeReport() {
   const uint64_t disk_bytes = context_.store.GetStats().log_bytes_written + counters.copied_bytes;
   const uint64_t forwarded_cost =
       counters.written_bytes + kRequestOverheadCost * counters.small_write_latency.GetTotalCount();
-  const uint64_t work_cost =
-      disk_bytes + counters.read_bytes + (kReplicaCount - 1) * forwarded_cost +
-      kRequestOverheadCost *
-          (counters.log_latency.GetTotalCount() + counters.read_latency.GetTotalCount());
+  const uint64_t disk_cost = disk_bytes + counters.read_bytes +
+                             kRequestOverheadCost * (counters.log_latency.GetTotalCount() +
+                                                     counters.read_latency.GetTotalCount());
+  const uint64_t work_cost = disk_cost + (kReplicaCount - 1) * forwarded_cost;
+  report_.set_disk_cost(disk_cost - std::exchange(reported_disk_cost_, disk_cost));
   report_.set_work_cost(work_cost - std::exchange(reported_work_cost_, work_cost));
   const uint64_t request_count =
       counters.small_write_latency.GetTotalCount() + counters.read_latency.GetTotalCount();
@@ -125,7 +127,13 @@ Task<> LatencySampler::ProbePeer(NodeId node, std::shared_ptr<Channel> channel) 
   const bool has_stalled =
       now - sent_at >= kStallTimeout && now < peer.member.support_expiry->load();
   if (sent_at < peer.connected_at && !has_stalled) co_return;
-  LatencyHistogram::RecordSample(peer.counts, now - sent_at);
+  if (now >= peer.next_loss_check_time) {
+    peer.next_loss_check_time = now + kMaxSampleInterval;
+    peer.is_retransmitting = peer.lanes->IsRetransmitting();
+  }
+  // A probe is one small packet, which passes a link that loses the large ones.
+  LatencyHistogram::RecordSample(
+      peer.counts, std::max(now - sent_at, peer.is_retransmitting ? kRetransmissionTimeout : 0ns));
   peer.lanes->RecordProbeLatency(now - sent_at);
 }
 

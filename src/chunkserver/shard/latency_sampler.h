@@ -26,6 +26,8 @@ class LatencySampler {
     // An earlier probe may have waited for the connection's handshake.
     Instant connected_at = Instant::max();
     LatencyHistogram::EncodedCounts counts;
+    bool is_retransmitting = false;  // See MonitoredLanes.
+    Instant next_loss_check_time = Instant::min();
   };
 
   Task<> SamplePeriodically();
@@ -38,6 +40,7 @@ class LatencySampler {
   proto::LatencyReport report_;
   // The cumulative values at the previous report.
   uint64_t reported_work_cost_ = 0;
+  uint64_t reported_disk_cost_ = 0;
   int64_t reported_bulk_bytes_ = 0;
   TaskGroup probes_;
   Task<> sampler_;

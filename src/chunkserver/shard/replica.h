@@ -69,9 +69,13 @@ class Replica {
   void CountDeclinedGrant() { ++declined_grant_count_; }
   void ResetDeclinedGrantCount() { declined_grant_count_ = 0; }
 
-  // Whether it was the primary of the epoch before the sealed one, and its last records there did
-  // not reach a second member in time.
-  bool HasStalledAsPrimary() const { return IsPreviousEpoch(stalled_epoch_); }
+  // Whether it was the primary of the last epoch that it started, and may be unable to send its
+  // last records: they did not reach a second member in time, or it has missed a whole epoch since.
+  bool HasStalledAsPrimary() const {
+    const Epoch epoch = GetState().started_epoch;
+    return epoch != 0 &&
+           (stalled_epoch_ == epoch || (served_epoch_ == epoch && sealed_epoch_ > epoch + 1));
+  }
   void SetStalledEpoch(Epoch epoch) { stalled_epoch_ = epoch; }
 
   // Limits the rate of releases in favor of a member that may turn out to be as slow.

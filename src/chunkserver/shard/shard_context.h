@@ -21,8 +21,14 @@ struct TransferBudget {
   Semaphore copy_steps{2 * kMaxCopyBatchSteps};  // A copy reads one batch while it writes one.
 };
 
-// A record that waits for its turn at a log which serves others has not stalled for this long.
+// A record that waits for its turn at a log which serves others has not stalled for this long, or
+// for as long as checkpoints free space. It then has the priority of a commit.
 inline constexpr Duration kMaxLogSpaceWait = 10s;
+
+// A shard runs this many recoveries that no client waits for. One that takes longer than this
+// duration, as with an absent member, lets the next one begin.
+inline constexpr size_t kMaxConcurrentIdleRecoveries = 256;
+inline constexpr Duration kMaxRecoveryTurn = 250ms;
 
 // The polls of this many primaries take about as long as one small request.
 inline constexpr size_t kMaxPollsPerIteration = 8;
@@ -58,10 +64,21 @@ struct ShardContext {
     }
     return disk_latency;
   }
-  // Rises with each write to the log or to an image.
-  uint64_t GetStoreProgress() const {
+  // Changes while a record that has waited for log space for `wait_time` gets closer to its turn.
+  uint64_t GetStoreProgress(Duration wait_time) const {
     const StoreStats stats = store.GetStats();
-    return stats.log_bytes_written + stats.image_bytes_written;
+    return (wait_time < kMaxLogSpaceWait ? stats.log_bytes_written : 0) + stats.image_bytes_written;
+  }
+  // Whether the disk has completed a write for any chunk within kStallTimeout. A record that waits
+  // for it then waits for load, which any other primary would have too.
+  bool IsStoreAdvancing(Instant now) {
+    if (now >= next_store_sample_time) {
+      next_store_sample_time = now + kRequestTickInterval;
+      const StoreStats stats = store.GetStats();
+      const uint64_t progress = stats.position + stats.image_bytes_written;
+      if (std::exchange(sampled_store_progress, progress) != progress) store_progress_time = now;
+    }
+    return now < store_progress_time + kStallTimeout && !is_disk_stalled;
   }
   // Fails with kUnavailable if the log has room for foreground records only.
   Status CheckLogHeadroom() const {
@@ -85,6 +102,10 @@ struct ShardContext {
   bool is_disk_stalled = false;                      // See StallDetectingDisk.
   Duration disk_latency{};                           // See SampleDiskLatency.
   Instant disk_latency_expiry = Instant::min();
+  // These three are for IsStoreAdvancing.
+  Instant next_store_sample_time = Instant::min();
+  uint64_t sampled_store_progress = 0;
+  Instant store_progress_time = Instant::min();
   ShardCounters metrics;
 
   BatchQueue acknowledgments{runtime};  // Of the followers that have new durable records.
@@ -104,6 +125,7 @@ struct ShardContext {
   Semaphore verify_steps{kBackgroundDepth};
   Semaphore scrubs{1};
   Semaphore handovers{kMaxConcurrentHandovers};
+  Semaphore idle_recoveries{kMaxConcurrentIdleRecoveries};
   Instant next_handover_time = Instant::min();  // Of a direct one.
   RateLimiter copy_rate;
   RateLimiter scrub_rate;

@@ -131,7 +131,8 @@ TransferCounters ReadTransferCounters(int fd) {
       ioctl(fd, SIOCOUTQ, &unacknowledged_bytes) != 0) {
     return {};
   }
-  return {info.tcpi_bytes_received, info.tcpi_bytes_acked, unacknowledged_bytes};
+  return {info.tcpi_bytes_received, info.tcpi_bytes_acked, unacknowledged_bytes,
+          info.tcpi_ca_state == TCP_CA_Loss && unacknowledged_bytes > 0};
 }
 
 Status MakeSocketError(int error_number, std::string_view operation) {

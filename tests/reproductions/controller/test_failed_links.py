@@ -134,6 +134,24 @@ def test_recovery_waits_for_deposed_lossy_primary(loss_percent):
     check_outcome(wait_s <= 15, f"expected each write within 15 s; one waited for {wait_s:.1f} s")
 
 
+def test_partial_backup_keeps_lossy_primary_in_merge():
+    """K990: the primary's link to one backup loses half of its packets over 1,400 bytes, during
+    writes of 1 MiB. So does its link to the other backup, two writes later. The first then takes a
+    floor. Control: the second link stays intact."""
+    cluster, network, volume = start_filtered_cluster()
+    cluster.restart_as_children(cluster.get_backups()[:1], {"injection.disk_latency": "2ms"})
+    cluster.restart_as_children(cluster.get_backups()[1:], {"injection.disk_latency": "2ms"})
+    probe = start_write_probe(volume, length=MIB, interval_s=0.3)
+    assert probe.wait_for_successes(5, 30)
+    primary, backups = cluster.get_primary(), cluster.get_backups()
+    for backup in backups[:1 if IS_CONTROL else 2]:
+        network.cut_links(primary, [backup], "meta length > 1400 numgen random mod 100 < 50")
+        probe.wait_for_successes(2, 20)
+    probe.wait_for_successes(10, 20)
+    wait_s = probe.get_longest_wait_s()
+    check_outcome(wait_s <= 15, f"expected each write within 15 s; one waited for {wait_s:.1f} s")
+
+
 def test_long_round_trip_gives_no_support():
     """K234: one backup is dead, and the round trip to the other takes 460 ms. Control: 200 ms."""
     cluster, network, volume = start_filtered_cluster()

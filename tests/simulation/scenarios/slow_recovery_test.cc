@@ -28,6 +28,28 @@ class SlowRecoveryTest : public ScenarioTest {
     return cluster->GetMonitor().FindPrimaryMachine({volume->id, 0}) == node.GetName();
   }
 
+  // K990. The primary's large messages stop reaching one backup, which later takes a floor, and
+  // then the other.
+  void CheckFailoverBesidePartialBackup(size_t lagging_index) {
+    StartCluster({}, 2, kMiB);
+    RecordedClient& writer = OpenClient(AccessMode::kWriter);
+    const std::string primary_name = FindPrimary().GetName();
+    std::string reachable_name = FindBackups()[1 - lagging_index]->GetName();
+    for (Node* node : FindBackups())
+      node->machine.GetDrive().GetOptions().latency.usual = {2ms, 2ms};
+    cluster->SetMessageFilter(
+        [&](const NetworkPort& from, const NetworkPort& to, const Message& message) {
+          const bool is_dropped = from.machine == primary_name && to.machine != reachable_name &&
+                                  message.payload.size() >= 64 * kKiB;
+          return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+        });
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 1}))));
+    reachable_name.clear();
+    EXPECT_TRUE(IsOk(cluster->RunTask(writer.Write({1, 2}, 8s))));
+    cluster->SetMessageFilter(nullptr);
+    CheckContents();
+  }
+
   // The first backup lacks a record, and its fetches are lost until its timeouts have grown.
   void CheckRecoveryAfterDiskHangs(size_t hung_backup_index) {
     StartCluster({.store = {.log_bytes = 8 * kMiB, .cache_bytes = 0}}, 1);
@@ -96,6 +118,14 @@ TEST_F(SlowRecoveryTest, BackupsServeWithoutRecordsThatTheLastPrimaryCannotSend)
     return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
   });
   EXPECT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 1}, 15s))));
+}
+
+TEST_F(SlowRecoveryTest, FirstBackupIsPartialBesideRecordsThatTheLastPrimaryCannotSend) {
+  CheckFailoverBesidePartialBackup(0);
+}
+
+TEST_F(SlowRecoveryTest, SecondBackupIsPartialBesideRecordsThatTheLastPrimaryCannotSend) {
+  CheckFailoverBesidePartialBackup(1);
 }
 
 TEST_F(SlowRecoveryTest, CopyFromThePrimaryDoesNotHideItsHungWrites) {

@@ -93,7 +93,7 @@ void ClusterTest::StartNode(TestNode& node) {
                          .controller_addresses = controller_addresses_,
                          .new_relay_key = fmt::format("{:032}", simulation_.GetEventCount() +
                                                                     ComputeNodeId(node.name).value),
-                         .store = {.log_bytes = 8 * kMiB},
+                         .store = {.log_bytes = log_bytes_},
                          .shard = shard_options_},
                         std::move(events)))
                     .get();

@@ -106,6 +106,7 @@ class ClusterTest : public testing::Test {
   std::deque<SimulatedEtcd> etcds_;  // The last is the current one.
   ControllerOptions options_;
   ShardOptions shard_options_;
+  uint64_t log_bytes_ = 8 * kMiB;
   bool has_controller_disks_ = false;  // Otherwise each start of a controller is on a new machine.
   std::vector<std::string> controller_addresses_;
   std::vector<TestController> controllers_;

@@ -1,0 +1,110 @@
+// Load that saturates equal disks is no fault (K755, K756).
+
+#include <gmock/gmock.h>
+
+#include "unit/control/test_cluster.h"
+
+namespace cleat {
+namespace {
+
+class SaturatedDiskTest : public ClusterTest {
+ protected:
+  static constexpr uint64_t kPageBytes = 16 * kKiB;
+
+  void SetServiceTime(TestNode& node, Duration per_operation, Duration per_kib = {}) {
+    DriveOptions& options = node.machine->GetDrive().GetOptions();
+    options.service_time_per_operation = per_operation;
+    options.service_time_per_kib = per_kib;
+  }
+
+  // Keeps `depth` writes in progress, each to its own page of one of the first `chunk_count`
+  // chunks.
+  void StartPageWrites(uint64_t chunk_count, uint64_t depth) {
+    for (uint64_t index = 0; index < depth; ++index) {
+      tasks_.Add(WriteRepeatedly(
+          index % chunk_count * kChunkBytes + (1 + index / chunk_count) * 2 * kPageBytes, page_));
+    }
+  }
+
+  Task<> WriteRepeatedly(uint64_t offset, Buffer data, Duration interval = {}) {
+    for (;;) {
+      const Status status = co_await volume_->Write(offset, data, kNoTimeout);
+      EXPECT_TRUE(status.ok());
+      written_chunk_indexes_.insert(offset / kChunkBytes);
+      if (interval > 0ns) co_await simulation_.Sleep(interval);
+    }
+  }
+
+  // Each chunk keeps 16 writes in progress.
+  void CheckBacklog(uint64_t chunk_count, Duration service_time_per_kib) {
+    StartWithVolume(3, 3, chunk_count);
+    for (TestNode& node : nodes_) SetServiceTime(node, 1ms, service_time_per_kib);
+    StartPageWrites(chunk_count, 16 * chunk_count);
+    simulation_.RunFor(25s);
+    EXPECT_EQ(written_chunk_indexes_.size(), chunk_count);
+    EXPECT_EQ(GetClusterStatus().failover_count(), 0);
+  }
+
+  // Every node gets light writes.
+  void StartClusterWithLightLoad() {
+    log_bytes_ = 32 * kMiB;
+    StartWithVolume(12, 3, 24);
+    for (TestNode& node : nodes_) SetServiceTime(node, 1ms, 20us);
+    for (uint64_t index = 1; index < 24; ++index) {
+      tasks_.Add(WriteRepeatedly(index * kChunkBytes, Buffer::CopyFrom("new"), 100ms));
+    }
+    simulation_.RunFor(5s);
+  }
+
+  std::vector<std::string> ListSlowNodes() {
+    std::vector<std::string> names;
+    const proto::NodeList list = *Call(kListNodes, {});
+    for (const proto::NodeInfo& node : list.nodes()) {
+      if (!node.slowness_cause().empty()) names.push_back(node.name());
+    }
+    return names;
+  }
+
+  Buffer page_ = Buffer::CopyFrom(std::string(kPageBytes, 'p'));
+  std::set<uint64_t> written_chunk_indexes_;
+  TaskGroup tasks_;
+};
+
+TEST_F(SaturatedDiskTest, LongQueuesOfTheLogsCauseNoFailover) {
+  log_bytes_ = 128 * kMiB;
+  CheckBacklog(120, 250us);
+  EXPECT_THAT(ListEpochs(), testing::Each(1));
+}
+
+TEST_F(SaturatedDiskTest, FullLogsCauseNoFailover) {
+  log_bytes_ = 16 * kMiB;
+  CheckBacklog(240, 20us);
+}
+
+// K991, which tests/simulation/open_bugs.txt runs as an expected failure.
+TEST_F(SaturatedDiskTest, DISABLED_FullLogsMakeNoNodeSlow) {
+  log_bytes_ = 16 * kMiB;
+  CheckBacklog(240, 20us);
+  EXPECT_TRUE(ListSlowNodes().empty()) << "a healthy node was marked slow";
+}
+
+TEST_F(SaturatedDiskTest, BusyChunkMakesNoNodeSlow) {
+  StartClusterWithLightLoad();
+  StartPageWrites(1, 256);
+  simulation_.RunFor(8s);
+  EXPECT_THAT(ListSlowNodes(), testing::IsEmpty());
+  EXPECT_THAT(ListEpochs(), testing::Each(1));
+}
+
+TEST_F(SaturatedDiskTest, SlowDiskUnderTheOnlyBusyPrimaryIsFound) {
+  StartClusterWithLightLoad();
+  for (TestNode& node : nodes_) SetServiceTime(node, 50us);
+  TestNode& primary = GetPrimary();
+  primary.machine->GetDrive().GetOptions().latency.usual = {20ms, 20ms};
+  tasks_.Add(WriteRepeatedly(0, page_, 2ms));
+  simulation_.RunFor(8s);
+  EXPECT_THAT(ListSlowNodes(), testing::ElementsAre(primary.name));
+}
+
+}  // namespace
+}  // namespace cleat
