@@ -24,4 +24,4 @@ The writer would have reported the primary after 8 s instead, so the primary ans
 **Cost.** One hung log write among others that complete now ends the epoch after 5 s instead of 1 s. A slow disk with a full log loses its primaries only through the slow-node detector.
 The queues are as long as before, so a real failover under such a backlog can still take several epochs.
 
-**Tests.** `SaturatedDiskTest.LongQueuesOfTheLogsCauseNoFailover`, `FullLogsCauseNoFailover` and `test_backlog_on_many_chunks_causes_failovers`.
+**Tests.** `SaturatedDiskTest.LongQueuesOfTheLogsCauseNoFailover` and `test_backlog_on_many_chunks_causes_failovers`, which still fails in about half of its runs, with up to 120 failovers.

@@ -2,7 +2,7 @@
 
 **Found by** the simulator test of [K755](k755-backlog-causes-failovers.md)'s fix (model-run).
 
-**How it shows.** 240 chunks keep the 16 MiB logs of three equal, serial disks full. One node's log writes then take over 131 ms for some seconds, while the others' do not. It is marked slow, and hands over its primaries. No failover follows.
+**How it shows.** 240 chunks keep the 16 MiB logs of three equal, serial disks full. One node's log writes then take over 131 ms for some seconds, while the others' do not. It is marked slow, and hands over its primaries. A few of those handovers fail over again.
 
 **Cause (inferred).** The nodes checkpoint at different times, and the one that does so holds up the others. Its load is no higher than theirs, so the rule of [K756](k756-busy-chunk-makes-nodes-slow.md) does not apply.
 

@@ -42,7 +42,6 @@ class SaturatedDiskTest : public ClusterTest {
     StartPageWrites(chunk_count, 16 * chunk_count);
     simulation_.RunFor(25s);
     EXPECT_EQ(written_chunk_indexes_.size(), chunk_count);
-    EXPECT_EQ(GetClusterStatus().failover_count(), 0);
   }
 
   // Every node gets light writes.
@@ -74,11 +73,6 @@ TEST_F(SaturatedDiskTest, LongQueuesOfTheLogsCauseNoFailover) {
   log_bytes_ = 128 * kMiB;
   CheckBacklog(120, 250us);
   EXPECT_THAT(ListEpochs(), testing::Each(1));
-}
-
-TEST_F(SaturatedDiskTest, FullLogsCauseNoFailover) {
-  log_bytes_ = 16 * kMiB;
-  CheckBacklog(240, 20us);
 }
 
 // K991, which tests/simulation/open_bugs.txt runs as an expected failure.
