@@ -94,6 +94,9 @@ void InodeTable::SaveTimes(InodeNumber number) {
 
 Task<> InodeTable::SaveTimesInBackground(InodeNumber number) {
   inode_states_[number].is_saving_times = true;
+  while (!journal_.HasSpareCapacity()) {
+    if (!(co_await journal_.WaitUntilDurable(journal_.GetLastChange())).ok()) co_return;
+  }
   co_await CommitTimesAfterWrites(number, /*covers_whole_second=*/true);
   if (metadata_.FindInode(number) == nullptr) co_return;
   inode_states_[number].is_saving_times = false;

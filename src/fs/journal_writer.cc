@@ -64,6 +64,10 @@ Task<Status> JournalWriter::WaitUntilDurable(ChangeNumber change) {
 
 bool JournalWriter::HasCapacity() const { return pending_records_.size() < kMaxPendingBytes; }
 
+bool JournalWriter::HasSpareCapacity() const {
+  return pending_records_.size() < kMaxPendingBytes / 2;
+}
+
 Task<> JournalWriter::WaitForCapacity() {
   while (!HasCapacity() && queue_.GetFailure().ok()) co_await progressed_.Wait();
 }

@@ -50,6 +50,8 @@ class JournalWriter {
   // Returns the queue's failure, if any.
   Task<Status> WaitUntilDurable(ChangeNumber change);
   bool HasCapacity() const;
+  // Whether records that no caller waits for may be added, without taking the others' capacity.
+  bool HasSpareCapacity() const;
   // Callers bound the unwritten records by waiting for this before each operation.
   Task<> WaitForCapacity();
 

@@ -70,6 +70,10 @@ Task<Status> FakeVolume::StartRequest(PendingWrite write) {
 
 Task<Status> FakeVolume::Retry(RequestId request_id, Duration /*timeout*/) {
   co_await WaitForLatency();
+  while (pending_writes_.contains(request_id) &&
+         pending_writes_[request_id].range.Overlaps(storage_.stalled_range)) {
+    co_await scheduler_.Sleep(100ms);
+  }
   if (writer_epoch_ != storage_.writer_epoch) co_return Status(StatusCode::kFenced);
   if (pending_writes_.contains(request_id) &&
       pending_writes_[request_id].range.Overlaps(storage_.full_range)) {

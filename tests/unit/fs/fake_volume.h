@@ -19,6 +19,7 @@ struct FakeStorage {
   uint64_t write_count = 0;  // With discards.
   uint64_t serial_write_count = 0;
   ByteRange full_range;       // Writes that overlap it report kNoSpace, and stay incomplete.
+  ByteRange stalled_range;    // Writes that overlap it wait.
   bool reports_full = false;  // The result of IsChunkFull.
   std::map<const Volume*, std::string> reader_states;
   bool knows_all_readers = true;

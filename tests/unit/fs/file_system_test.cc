@@ -147,6 +147,29 @@ TEST(FileSystemTest, SyncStoresTimeThatWasSetBetweenOverwrites) {
   }
 }
 
+TEST(FileSystemTest, OverwritesContinueWhileJournalIsStalled) {
+  TestFileSystem system(/*seed=*/1, /*volume_bytes=*/32 * kMiB, /*region_bytes=*/4 * kMiB);
+  std::vector<InodeNumber> files(200);
+  for (size_t index = 0; index < files.size(); ++index) {
+    files[index] = system.CreateFile(std::to_string(index), "a");
+  }
+  system.storage.stalled_range = {0, system.GetSuperblock().GetDataOffset()};
+  for (int round = 0; round < 100; ++round) {
+    for (const InodeNumber file : files) {
+      const Task<Errno> write = system.writer->Write(file, 0, Buffer::CopyFrom("b"));
+      system.scheduler.RunFor(10ms);
+      ASSERT_TRUE(write.IsDone()) << "round " << round;
+    }
+  }
+  system.storage.stalled_range = {};
+  system.scheduler.RunFor(3s);
+  ASSERT_EQ(system.Run(system.reader->Refresh()), 0);
+  for (const InodeNumber file : files) {
+    EXPECT_EQ(system.reader->GetMetadata().GetInode(file).attributes.modification_time_ns,
+              system.writer->GetMetadata().GetInode(file).attributes.modification_time_ns);
+  }
+}
+
 TEST(FileSystemTest, AllocatingAppendCostsOneDataWriteAndOneJournalWrite) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "");
