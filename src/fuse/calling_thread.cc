@@ -94,6 +94,10 @@ bool IsThreadHidden(pid_t thread_id) {
   return thread_id == 0 || kill(thread_id, 0) == 0 || errno != ESRCH;
 }
 
+bool IsWaitUninterruptible(pid_t thread_id) {
+  return ReadThreadFile(thread_id, "status").find("\nState:\tD") != std::string::npos;
+}
+
 // Any signal that ends a process without a core dump makes SIGKILL pending for each thread, until
 // the thread starts to exit. A thread that writes a core dump has PF_SIGNALED too.
 bool IsThreadKilled(pid_t thread_id) {

@@ -36,6 +36,8 @@ struct SystemCall {
 
 // Whether the thread may exist without /proc showing it. It need not be waiting.
 bool IsThreadHidden(pid_t thread_id);
+// True during a wait for an inode's lock, and false for a FUSE reply. It need not be waiting.
+bool IsWaitUninterruptible(pid_t thread_id);
 // Whether the thread will end without returning from its system call.
 bool IsThreadKilled(pid_t thread_id);
 // Returns nothing if /proc does not show the thread.

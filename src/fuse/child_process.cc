@@ -5,6 +5,8 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include <csignal>
+
 #include "io/unique_fd.h"
 
 namespace cleat::cleatfs {
@@ -42,6 +44,11 @@ Result<ChildProcess> ForkChildProcess(IoThread& thread, const std::function<int(
   // A copy of /dev/fuse would keep the child's requests waiting after a kill of the mount.
   if (child == 0) _exit(close_range(0, UINT_MAX, 0) == 0 ? run() : 1);
   return WatchChildProcess(thread, child);
+}
+
+Task<> KillChildProcess(ChildProcess child) {
+  if (child.exit.IsRunning()) kill(child.process_id, SIGKILL);
+  co_await child.exit;
 }
 
 }  // namespace cleat::cleatfs

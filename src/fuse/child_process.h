@@ -21,5 +21,7 @@ Result<ChildProcess> StartChildProcess(IoThread& thread, std::vector<std::string
 // Loop thread only. `run` must be async-signal-safe, and returns the exit status. That is 1 if it
 // was not called.
 Result<ChildProcess> ForkChildProcess(IoThread& thread, const std::function<int()>& run);
+// Completes once the process has ended.
+Task<> KillChildProcess(ChildProcess child);
 
 }  // namespace cleat::cleatfs

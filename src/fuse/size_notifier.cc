@@ -16,6 +16,9 @@ constexpr Duration kReplyUseTimeout = 1s;
 constexpr Duration kBarrierPollInterval = 1ms;
 // The mount receives no request while too many are active, which may all wait for the reload.
 constexpr Duration kReloadTimeout = 30s;
+// For the child of a reload, while it waits for a directory's lock.
+constexpr Duration kDirectoryLockTimeout = 1s;
+constexpr Duration kLockPollInterval = 100ms;
 // A write may have locked a page that the reload must truncate.
 constexpr Duration kMaxRefusalDelay = 1s;
 // Of an inode that needs a reload. Any other keeps only its last reply.
@@ -162,7 +165,11 @@ Task<> SizeNotifier::PrepareRefusal(InodeNumber number, bool is_write) {
   if (known == known_inodes_.end()) co_return;
   // ReloadThroughCaller cannot check that its reply has been applied.
   known->second.last_replies[kOtherThreadsId] = {.send_time = clock_.Now()};
+  known->second.has_refused_resize |= !is_write;
   if (std::exchange(known->second.was_reloaded_through_caller, false)) {
+    known->second.max_size_bytes = UINT64_MAX;
+  }
+  if (std::exchange(known->second.has_access_state_from_caller, false)) {
     known->second.access_state.reset();
   }
 }
@@ -215,23 +222,47 @@ Task<bool> SizeNotifier::RunReload(InodeNumber number, const std::filesystem::pa
       continue;
     earlier_paths.push_back(BuildReloadPath(parent) / name);
   }
-  const Result<ChildProcess> child = StartReload(thread_, earlier_paths, path);
+  Result<ChildProcess> child = StartReload(thread_, earlier_paths, path);
   if (!child.ok()) co_return false;
   reload_ = {.number = number,
              .process_id = child->process_id,
              .result = {.access_state = GetAccessState(number)}};
-  const bool has_exited = co_await WaitWithTimeout(clock_, child->exit, kReloadTimeout);
+  const Task<> deadlock = WaitForDeadlock(child->process_id);
+  const Instant deadline = clock_.Now() + kReloadTimeout;
+  bool has_exited = false;
+  while (!has_exited && deadlock.IsRunning() && clock_.Now() < deadline) {
+    has_exited = co_await WaitWithTimeout(clock_, child->exit, kLockPollInterval);
+  }
   const Reload reload = std::exchange(reload_, {});
   reload_finished_.NotifyAll();
-  if (!has_exited || co_await child->exit != 0 || reload.reply_count < 2) co_return false;
+  if (!has_exited) {
+    abandoned_children_.Add(KillChildProcess(*std::move(child)));
+    co_return false;
+  }
+  if (co_await child->exit != 0 || reload.reply_count < 2) co_return false;
   if (const auto known = known_inodes_.find(number); known != known_inodes_.end()) {
     known->second.max_size_bytes = reload.result.max_size_bytes;
     known->second.access_state = reload.result.access_state;
     known->second.was_reloaded = true;
+    known->second.has_refused_resize = false;
+    known->second.names = reload.result.names;
     std::erase_if(known->second.hidden_lookup_parents,
                   [&](InodeNumber parent) { return !reload.result.names.contains(parent); });
   }
   co_return true;
+}
+
+// A refused change of a name locks directories, and then asks for attributes that need the reload.
+// The holder of a lock may instead be waiting out an outage, which the refresh excludes.
+Task<> SizeNotifier::WaitForDeadlock(pid_t process_id) {
+  for (Duration waiting_time{}; waiting_time < kDirectoryLockTimeout;) {
+    co_await Sleep(clock_, kLockPollInterval);
+    std::ignore = co_await mount_.ConfirmDirectories();
+    const bool has_progressed = std::exchange(reload_.has_new_request, false);
+    waiting_time = !has_progressed && IsWaitUninterruptible(process_id)
+                       ? waiting_time + kLockPollInterval
+                       : Duration();
+  }
 }
 
 Task<bool> SizeNotifier::ReloadThroughDescriptor(InodeNumber number, pid_t thread_id) {
@@ -254,6 +285,9 @@ Task<Errno> SizeNotifier::ReloadThroughCaller(InodeNumber number, pid_t thread_i
   // No timeout shows that a hidden thread has applied its reply.
   if (IsThreadHidden(thread_id) || !NeedsReload(number) || HasPendingMove(number)) co_return ESTALE;
   KnownInode& known = known_inodes_[number];
+  // The kernel discards replies from the start of a truncation, before the mount can know of it.
+  const bool may_be_resized = known.has_refused_resize || writable_inodes_.contains(number);
+  if (may_be_resized && !uses_size) co_return ESTALE;
   const Reply current = {FindSize(number)->size_bytes, GetAccessState(number), clock_.Now()};
   const auto previous = known.last_replies.extract(thread_id);
   const bool has_conflict = std::ranges::any_of(known.last_replies, [&](const auto& entry) {
@@ -277,7 +311,10 @@ Task<Errno> SizeNotifier::ReloadThroughCaller(InodeNumber number, pid_t thread_i
   }
   std::erase_if(known.names, is_earlier_name);
   known.max_size_bytes = current.size_bytes;
-  known.access_state = current.access_state;
+  if (!may_be_resized && known.access_state != current.access_state) {
+    known.access_state = current.access_state;
+    known.has_access_state_from_caller = true;
+  }
   known.was_reloaded = known.was_reloaded_through_caller = true;
   known.awaits_retry = false;
   barriers_[thread_id] = {.number = number, .expiry = WaitForReplyUse(thread_id)};

@@ -34,6 +34,7 @@ class SizeNotifier {
   void RecordRequest(pid_t thread_id) {
     barriers_.erase(thread_id);
     directory_lookups_.erase(thread_id);
+    reload_.has_new_request |= thread_id == reload_.process_id;
   }
   // Returns 0 unless this is the lookup of a reload, whose reply must name the returned inode.
   InodeNumber FindReloadedInode(pid_t thread_id, std::string_view name) const;
@@ -96,15 +97,19 @@ class SizeNotifier {
     // The parents in which a hidden thread has looked the directory up, and may yet move it back.
     std::set<InodeNumber> hidden_lookup_parents;
     bool was_reloaded = false;
-    bool was_reloaded_through_caller = false;  // Since the last refused change.
-    bool awaits_retry = false;                 // Of a call that ReloadThroughCaller has failed.
+    bool was_reloaded_through_caller = false;   // Since the last refused change.
+    bool has_access_state_from_caller = false;  // Likewise.
+    bool has_refused_resize =
+        false;                  // A refused change other than a write, since a child's reload.
+    bool awaits_retry = false;  // Of a call that ReloadThroughCaller has failed.
   };
 
   struct Reload {
     InodeNumber number = 0;
     pid_t process_id = 0;
-    size_t reply_count = 0;  // To that process, for this inode.
-    KnownInode result;       // Covers only the replies since its start.
+    size_t reply_count = 0;        // To that process, for this inode.
+    bool has_new_request = false;  // Of that process.
+    KnownInode result;             // Covers only the replies since its start.
   };
 
   // Delays the updates that could reach the kernel before a thread has used its reply.
@@ -124,6 +129,7 @@ class SizeNotifier {
   AccessState GetAccessState(InodeNumber number) const;
   std::filesystem::path BuildReloadPath(InodeNumber number) const;
   Task<bool> RunReload(InodeNumber number, const std::filesystem::path& path);
+  Task<> WaitForDeadlock(pid_t process_id);
   Task<> WaitForReload(InodeNumber number);
   // Needs no mount point, but that the thread is in a read of the file, and ptrace access to it.
   Task<bool> ReloadThroughDescriptor(InodeNumber number, pid_t thread_id);
@@ -160,6 +166,7 @@ class SizeNotifier {
   bool has_reload_failed_ = false;
   Task<> size_follower_;
   TaskGroup directory_restorers_;
+  TaskGroup abandoned_children_;
 };
 
 }  // namespace cleat::cleatfs

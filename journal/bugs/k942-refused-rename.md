@@ -1,0 +1,13 @@
+# K942: a refused `rename` of a directory blocked a reader for 60 s
+
+**Found by** an independent test of the clients (model-run). K730's fix covered only files.
+
+**Symptom.** After the writer had moved a directory and changed its mode, a `rename` of it on a reader blocked for 59 s, and so did opens of other files.
+
+**Cause.** The caller locks both parents and then asks for the directory's attributes. The child of that reload looks up the directory's earlier names, and so waits for those locks, twice for 30 s. The names were kept even after a reload had succeeded.
+
+**Fix.** A reload that succeeds drops the earlier names. A child is given up once it has waited 1 s for a lock while the cluster answers, and the caller's own reply then does the reload.
+
+**Cost.** The first such call can still delay the reader's other opens for about 2 s.
+
+**Test.** `test_refused_rename_deadlocks_reader`.

@@ -1,0 +1,45 @@
+"""A refused change on a reader holds a directory's lock, which the reload of a directory needs."""
+
+import os
+
+import pytest
+
+from testbed.cluster import start_cluster
+from testbed.mounts import create_file_system, start_mount, write_and_sync
+from testbed.outcome import IS_CONTROL, check_outcome
+from testbed.timing import measure_call, poll_until
+
+CALL_TIMEOUT_S = 10
+
+
+@pytest.mark.parametrize("has_reloaded_move", [True, False])
+def test_refused_rename_deadlocks_reader(has_reloaded_move):
+    """K942: the writer moves a directory, and later changes its mode. A process on the reader tries
+    to move it back, while another reads a log that has grown. Unless `has_reloaded_move`, the
+    reader has only looked up the new name. Control: the mode is unchanged."""
+    cluster = start_cluster("--controllers", 1)
+    create_file_system(cluster)
+    writer, _ = start_mount(cluster, "writer")
+    (writer / "staging" / "batch").mkdir(parents=True)
+    (writer / "archive").mkdir()
+    write_and_sync(writer / "log", b"commit1;")
+    reader, _ = start_mount(cluster, "reader", "--read-only")
+    os.listdir(reader / "staging" / "batch")
+    (writer / "staging" / "batch").rename(writer / "archive" / "batch")
+    if has_reloaded_move or IS_CONTROL:
+        os.listdir(reader / "archive" / "batch")
+    else:
+        os.close(os.open(reader / "archive" / "batch", os.O_PATH))  # Only a lookup.
+    if not IS_CONTROL:
+        (writer / "archive" / "batch").chmod(0o700)
+    rename = cluster.spawn_process(
+        "python3", "-c", "import os, sys; print('started', flush=True); os.rename(*sys.argv[1:])",
+        reader / "archive" / "batch", reader / "staging" / "batch")
+    assert poll_until(lambda: "started" in rename.read_log())
+    poll_until(lambda: rename.poll() is not None, 1)
+    contents, read_time_s = measure_call((reader / "log").read_bytes)
+    assert contents == b"commit1;"
+    rename.wait(120)
+    check_outcome(read_time_s < CALL_TIMEOUT_S, f"""expected the read of another file within
+                  {CALL_TIMEOUT_S} s; it took {read_time_s:.1f} s, and the rename gave
+                  {rename.get_last_log_line()[:40]!r}""")
