@@ -14,5 +14,4 @@ after the placement. The status names unplaced chunks.
 
 **Test.** `PartialPartitionTest.InterruptedResizeIsFinishedWithARackDown`.
 
-**What remains (K363).** Placement does not use a node that is being removed. In seed 86081, a restore interrupted a resize, and the only node of the third rack was removed before
-the chunk was placed. The status asks for another chunkserver. `InterruptedResizeTest` is expected to fail.
+A node that was being removed did not count: [K363](k363-chunk-beside-removed-node.md).

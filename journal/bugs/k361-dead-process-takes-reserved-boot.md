@@ -9,8 +9,9 @@ and reserved the next boot count for it. The dead process then registered with t
 
 **Fix.** The leader refuses a registration that arrived before the node's last reset. A live sender repeats it.
 
-**Rejected.** Reserving the successor's own boot count. A damaged or rolled-back identity file does not have the dead process's count.
+**Second fix.** A request that the network delivered only after the reset still ended the reservation. The reserved boot count now exceeds the directory's own. A damaged identity file does not have the dead process's count, so after a reset the leader also
+asks any other process on the old disk to raise its boot count first, which only a live one can do.
 
-**Limit.** A request that the network delivers only after the reset, and before the new disk has registered, still ends the reservation. `cleat status` then gives `cleat node replace-disk`.
+**Limit.** With a damaged identity file, a change of leader between the reset and the late request still ends the reservation, by reading. `cleat status` then gives `cleat node replace-disk`.
 
-**Test.** `DamagedStoreTest.RegistrationOfDeadProcessDoesNotExcludeItsSuccessor`.
+**Tests.** `DamagedStoreTest.RegistrationOfDeadProcessDoesNotExcludeItsSuccessor` and `RegistrationThatArrivesAfterTheResetDoesNotExcludeTheNode`.

@@ -28,3 +28,13 @@ the first. The model's `MERGE_WITHOUT_WITNESS` shows the loss.
 **An independent review of this argument (model-run)** found that it holds only for a dead writer beside a member that is down. It does not cover a writer that closed or was fenced with an
 unanswered write, which had the payload, nor a damaged member, a restore or a copied directory. Those waits have fixes left to try. The review also found the simulator's excuse for the fenced writer too wide:
 it accepts any error on any chunk, and should open a new writer first instead.
+
+**The other waits.** The simulator no longer has that excuse.
+
+| Wait | Result |
+| --- | --- |
+| A close with an unanswered write | Narrowed from every chunk of the volume to the chunks with such a write. For those, the two histories are "committed, read and rolled back" and "never arrived". They differ only if the close stores the payloads, which can be far larger than a transaction of etcd. Not built |
+| A fenced writer with one | Removed while it stays open: it [repeats the write](k875-fenced-writer-with-unanswered-write.md) |
+| After a restore | The two histories differ in a writer that opened after the backup, wrote and died. The restored record does not list it, so this is the dead writer's case |
+| A copied directory | Since K320's fix, a running writer would suffice for the writes. A copy can also lack markers that the leader has not heard of, and is far likelier than a rollback in place. Not attempted |
+| A damaged member | Kept by choice, as above |

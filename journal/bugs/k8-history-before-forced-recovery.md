@@ -53,13 +53,23 @@ recovery and its lost snapshots.
 
 It costs one file, and the summary's size in the cluster record after such a restore.
 
+**Sixth fix.** An independent review (model-run) found that the argument below covered only a forced recovery of which no evidence is left. Four kinds of evidence were ignored:
+
+| Evidence | Now |
+| --- | --- |
+| The machine that ran `volume delete` | It saves the deleted IDs in a `.deletions` file. The objection above was weak: only a backup from before both the deletion and a deliberate rollback is affected, and the volume is then withheld, not deleted |
+| A stopped controller with its state directory | `metadata restore` fetches each controller's summaries, and stores the latest with the restore. It is refused while one does not answer, unless `--lost-controllers` lists it |
+| A disk with a damaged store, which the restore gave up without reading its summary | Its registration carries the summary |
+| A disk that joined after an earlier restore of the backup, and so looked like a rehearsal's | It counts once an older disk or a controller has seen that restore too |
+
+Letting the leader await the controllers instead was rejected: one that is lost after the restore would need a further command. A deletion costs two more queries and a synced file, and a restore needs every controller or a flag.
+
 **What remains.** Take two histories. In one, all machines stop just after the backup. In the other, a recovery follows; then every disk that saw it is rolled back, or is stopped and not listed, every controller loses its state directory with etcd, and the
-restore runs with another configuration file. The backup, the request, the controllers and every running disk have the same bytes in both. The first must serve, so the second does too. The same holds for a deletion, without the condition on the file.
+restore runs with another configuration file. The backup, the request, the controllers and every running disk have the same bytes in both. The first must serve, so the second does too. The same holds for a deletion.
+It also holds if the operator gives up such a disk as lost: let the same disk be lost in the first history, where it has no replica of the chunk, so that the chunk must still serve.
 Members that start later [retain](k53-late-replicas-deleted.md) their replicas, and the status warns. A backup after the recovery, which the runbook now asks for, ends the exposure.
-A deletion is also missed if its only witness is a disk that joined after an earlier restore of the same backup, since a disk from a rehearsal has the same contents.
+A deletion is also missed if it followed an earlier restore of the same backup that no older disk or controller has seen. A rehearsal in a separate cluster leaves the same bytes, and must not withhold a live volume.
 
 **Tests.** `NodeListRestoreTest`, `WitnessedForkRestoreTest`, `test_restore_serves_history_before_forced_recovery`, and
 `HideForcedRecovery` in the simulator, which catches the mutation `trust_agreeing_members`. `HiddenForkRestoreTest` has an incomplete list and no witness.
-
-**An independent review of this argument (model-run)** found that it holds for a forced recovery of which no evidence is left. It does not cover deletions, whose recording was rejected and not shown
-impossible, nor disks that were given up, nor a stopped controller with intact state, which a restore does not seem to await.
+For the sixth fix: `test_restore_undoes_deletion`, `NodeWithADamagedStoreRevealsIt`, `ControllersSummaryInTheRequestRevealsIt` and `DiskFromAfterAConfirmedRestoreRevealsADeletion`.

@@ -9,6 +9,6 @@
 **Fix.** The leader hands such a chunk over to its own primary, at the rate of evacuations. The next epoch's log has the marker, so later merges pass.
 The round after a forced recovery needs a report from each current epoch, and would never end, so there the handover follows the round.
 
-**Cost.** During the upgrade, each round of markers changes the epoch of each such chunk. If the primary crashes between its report and the start of that epoch, the merge still waits for the third member.
+**Cost.** During the upgrade, each round of markers changes the epoch of each such chunk. If the primary crashes between its report and the start of that epoch, the merge still waits for the third member. That is K1003, with the expected failure `OldPrimaryThatCrashesAfterItsMarkerDelaysNoFailover`.
 
 **Tests.** `WitnessTest.SnapshotOfAnOldPrimaryNeedsNoThirdMember`. The original test needs the program of 0.3.0, so it is not in the repository.

@@ -9,6 +9,8 @@
 **Fix.** The file `chunk-records` names the node and the disk of each replica. The node does not start if it assigns a replica of the store to another node. The controller refuses the directory if it names
 only other disks of this node, as a former disk or another cluster's does. A former ID is accepted while the current one has no replica, since a disk that has just taken a new ID still has the old records.
 
-**What remains.** Only the position is compared if both copies of `chunk-records` are empty or damaged too. After a restore, no position is known until the node has registered, and the controller accepts the directory.
+**Second fix.** Only the position was compared if both copies of `chunk-records` were empty or damaged too. The disk of a node with replicas must now be named, by those records or else by the summary. A directory that has lost all three needs `cleat node replace-disk`.
 
-**Tests.** `WitnessTest.DirectoryOfAnotherNodeWithADamagedIdentityIsRefused`, and `test_former_disk_with_damaged_identity_is_admitted` with real processes.
+A node that only `--nodes` or a summary names has no known disk, so any damaged directory counts as its own. It is not erased before every chunk is verified.
+
+**Tests.** `WitnessTest.DirectoryOfAnotherNodeWithADamagedIdentityIsRefused`, `DamagedDirectoryThatNamesNoDiskIsRefused`, and `test_former_disk_with_damaged_identity_is_admitted` with real processes.

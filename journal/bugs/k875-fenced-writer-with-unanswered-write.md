@@ -7,8 +7,11 @@
 **Cause.** The failure of a handle destroys its chunk writers, so the close found no unanswered write. The merge aborted the killed open, and took the close for a complete witness.
 
 **Fix.** At any failure, the handle notes each chunk with an incomplete write that was ever sent, including one that is held or refused since. Its close is then marked as incomplete.
-The same fault needed no close: a fenced writer that stayed open answered as a witness, although it repeats nothing. It now does not answer for those chunks.
+The same fault needed no close: a fenced writer that stayed open answered as a witness, although it repeats nothing. At first it no longer answered for those chunks.
 
-**Cost.** If the successor's open never completes, such a chunk waits as after a writer's death, until another writer opens. Two of 1,059 simulator seeds met that wait in the progress check with one node impaired, which excused this case at first. That weakened the check, so the simulator now opens a new writer before it impairs the node, and excuses nothing. A client of 0.3.0 still has the bug, as part of K320.
+**Second fix.** That silence deadlocked a takeover: the successor's fence waited for the merge, and the merge for the fenced writer. Two of 1,059 simulator seeds met it, and were excused. A fenced writer now keeps its unanswered writes, and
+[repeats them](k320-read-write-disappears.md) when a merge asks. That is safe, because they equal delayed copies: a successor whose open has completed is the witness instead, and its fence refuses them.
 
-**Tests.** `test_close_of_fenced_writer_hides_unanswered_write`, with real processes, in which the writer closes or stays open.
+**Cost.** The handle keeps those payloads until its close. A close with one makes its chunk wait as after a writer's death, until another writer opens. A client of 0.3.0 still has the bug.
+
+**Tests.** `FencedWriterRepeatsTheWriteThatARollbackHasRemoved`, and `test_close_of_fenced_writer_hides_unanswered_write`, with real processes, in which the writer closes or stays open.

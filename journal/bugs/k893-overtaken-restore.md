@@ -5,10 +5,10 @@
 **Cause.** A restore is refused as late once any change with a later ticket has started. A frozen leader refuses every other change, so a job repeated its command every 50 ms, and each attempt counted.
 With a round trip of 80 ms, the restore was always overtaken.
 
-**Fix.** While the leader is frozen, only a restore overtakes a restore.
+**First fix.** While the leader was frozen, only a restore overtook a restore. Commands that succeed could still starve `restore --overwrite`, and so could those that the leader of an empty etcd refuses ([K951](k951-restore-of-empty-etcd-starved.md)).
 
-**What remains.** By reading, commands that succeed more often than once per round trip can delay a `restore --overwrite` of a running cluster.
+**Fix.** Once a restore has been overtaken, the other commands are refused as transient until its next attempt. The exception for a frozen leader is gone.
 
-**Cost.** None.
+**Cost.** The late request of a killed restore delays other commands by 1 to 5 s.
 
-**Test.** `tests/reproductions/restore/test_overtaken_restore.py`.
+**Tests.** `tests/reproductions/restore/test_overtaken_restore.py`, and `FrequentCommandsOvertakeOnlyOneAttemptOfARestore`.

@@ -79,7 +79,10 @@ struct StartMessage {
   Epoch merged_epoch = 0;
   Seq checkpoint_seq = 0;
   Seq last_seq = 0;
-  uint64_t is_urgent = 0;  // The chunk has no write quorum without the recipient (C5).
+  uint64_t is_urgent : 1 = 0;  // The chunk has no write quorum without the recipient (C5).
+  // M5. The recipient starts only with this many records after `last_seq`. Release 0.3.0 takes it
+  // for a part of `is_urgent`, and fetches them after its start.
+  uint64_t repeated_write_count : 63 = 0;
   Epoch stable_epoch = 0;
 };
 

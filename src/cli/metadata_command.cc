@@ -32,6 +32,7 @@ struct MetadataOptions {
   std::filesystem::path file;
   bool overwrite = false;
   std::vector<std::string> node_names;
+  std::vector<std::string> lost_controller_addresses;
 };
 
 Result<proto::BackupPage> ReadBackupFile(const std::filesystem::path& path) {
@@ -165,7 +166,10 @@ Status RestoreMetadata(const GlobalOptions& global, const MetadataOptions& optio
   request.set_request_token(GenerateRequestToken());
   request.set_unix_time_seconds(std::chrono::system_clock::now().time_since_epoch() / 1s);
   request.set_overwrite(options.overwrite);
-  request.set_recovery_summary(LoadRecoverySummary(global));
+  CLEAT_ASSIGN_OR_RETURN(const std::vector<std::string> summaries,
+                         CollectRecoverySummaries(global, *session, FindOrigin(backup).cluster_id,
+                                                  options.lost_controller_addresses));
+  request.mutable_recovery_summaries()->Add(summaries.begin(), summaries.end());
   request.mutable_node_names()->Add(options.node_names.begin(), options.node_names.end());
   ProgressPrinter progress;
   for (int index = 0, upload_count = 1; index < backup.entries_size();) {
@@ -207,6 +211,10 @@ void DefineMetadata(Command cleat) {
                  "Required: every chunkserver, running or not, including those added after the "
                  "backup. No chunk serves until each has reported or is removed")
       .SetValueName("NAME,");
+  restore
+      .AddOption("--lost-controllers", options.lost_controller_addresses,
+                 "Proceed without these controllers, whose state directories are lost")
+      .SetValueName("ADDRESS,");
   restore.AddOption("--overwrite", options.overwrite, "Proceed although the cluster has volumes");
 }
 

@@ -1,28 +1,35 @@
 #include "cli/recovery_summary.h"
 
+#include <algorithm>
+
 #include "base/crc32c.h"
 #include "base/files.h"
 #include "client/client_config.h"
+#include "rpc/admin_methods.h"
 
 namespace cleat {
 namespace {
 
 constexpr uint64_t kMaxFileBytes = 16 * kMiB;
+constexpr std::string_view kRecoverySuffix = ".recovery";
+constexpr std::string_view kDeletionSuffix = ".deletions";
 
 // The file has the summary's CRC32C, and then the summary.
-Result<std::filesystem::path> GetSummaryPath(const GlobalOptions& global) {
+Result<std::filesystem::path> GetSummaryPath(const GlobalOptions& global, std::string_view suffix) {
   CLEAT_ASSIGN_OR_RETURN(std::filesystem::path path, ResolveConfigPath(global.config));
-  return path += ".recovery";
+  return path += suffix;
 }
 
-Status WriteSummary(const GlobalOptions& global, const std::string& summary) {
-  CLEAT_ASSIGN_OR_RETURN(const std::filesystem::path path, GetSummaryPath(global));
+Status WriteSummary(const GlobalOptions& global, std::string_view suffix,
+                    const std::string& summary) {
+  CLEAT_ASSIGN_OR_RETURN(const std::filesystem::path path, GetSummaryPath(global, suffix));
   const uint32_t crc = ComputeCrc32c(summary);
   return WriteWholeFile(path, std::string(ViewBytes(crc)) + summary);
 }
 
-Result<std::string> ReadSummary(const GlobalOptions& global) {
-  CLEAT_ASSIGN_OR_RETURN(const std::filesystem::path path, GetSummaryPath(global));
+// Returns an empty string if there is none.
+Result<std::string> ReadSummary(const GlobalOptions& global, std::string_view suffix) {
+  CLEAT_ASSIGN_OR_RETURN(const std::filesystem::path path, GetSummaryPath(global, suffix));
   if (!FileExists(path)) return std::string();
   CLEAT_ASSIGN_OR_RETURN(const std::string contents, ReadWholeFile(path, kMaxFileBytes));
   std::string_view summary = contents;
@@ -31,23 +38,116 @@ Result<std::string> ReadSummary(const GlobalOptions& global) {
   return Status(StatusCode::kCorruptData, "{} has a wrong checksum", path.string());
 }
 
+void WarnIfNotRecorded(std::string_view change, const Status& status) {
+  if (status.ok()) return;
+  fmt::print(stderr,
+             "cleat: the {} is not recorded for a metadata restore ({}); run `cleat metadata "
+             "backup` after it\n",
+             change, status);
+}
+
+// A concurrent command may have saved a later summary just before, so each write is checked.
+Status WriteDeletionSummary(const GlobalOptions& global) {
+  CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(global.config));
+  std::string saved_deletions;
+  for (int count = 0; count < kMaxFailedAttempts; ++count) {
+    Result<proto::ClusterSummary> summary = session->Call(kGetDeletionSummary, {});
+    if (ControllerClient::IsUnknownMethod(summary.status())) break;  // Release 0.3.0.
+    CLEAT_RETURN_IF_ERROR(summary);
+    const std::string bytes = summary->SerializeAsString();
+    summary->clear_version();
+    if (std::exchange(saved_deletions, summary->SerializeAsString()) == saved_deletions) break;
+    CLEAT_RETURN_IF_ERROR(WriteSummary(global, kDeletionSuffix, bytes));
+  }
+  return {};
+}
+
+// The controller may be starting.
+Task<Result<proto::SummaryList>> ListKeptSummaries(AdminSession::Context& context, size_t index) {
+  Clock& clock = context.runtime.clock;
+  for (const Instant deadline = clock.Now() + kQueuedCallTimeout;;) {
+    auto response = co_await context.rpc.Call(context.controllers.GetChannels()[index],
+                                              kListKeptSummaries, {}, kQueuedCallTimeout);
+    if (response.ok()) co_return std::move(response->body);
+    if (ControllerClient::IsUnknownMethod(response.status())) co_return proto::SummaryList();
+    if (clock.Now() >= deadline) co_return response.status();
+    co_await Sleep(clock, kLateReplyTime);
+  }
+}
+
+// Returns an empty string if there is none.
+std::string FindLatestSummary(const proto::SummaryList& list, uint64_t cluster_id) {
+  std::string latest;
+  uint64_t latest_version = 0;
+  for (const std::string& bytes : list.summaries()) {
+    proto::ClusterSummary summary;
+    if (summary.ParseFromString(bytes) && summary.cluster_id() == cluster_id &&
+        summary.version() >= latest_version) {
+      latest = bytes;
+      latest_version = summary.version();
+    }
+  }
+  return latest;
+}
+
+Task<Result<std::vector<std::string>>> CollectControllerSummaries(
+    AdminSession::Context& context, uint64_t cluster_id, std::vector<std::string> lost_addresses) {
+  const std::vector<std::string>& addresses = context.controller_addresses;
+  for (const std::string& address : lost_addresses) {
+    if (std::ranges::count(addresses, address) > 0) continue;
+    co_return Status(StatusCode::kInvalidArgument,
+                     "--lost-controllers lists {}, which is not in the configuration's "
+                     "`controllers`",
+                     address);
+  }
+  std::vector<std::string> summaries;
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    if (std::ranges::count(lost_addresses, addresses[index]) > 0) continue;
+    const Result<proto::SummaryList> list = co_await ListKeptSummaries(context, index);
+    if (!list.ok()) {
+      co_return Status(StatusCode::kUnavailable,
+                       "nothing was changed: controller {0} does not answer ({1}), and it may be "
+                       "the only one that knows of a forced recovery or a deletion after the "
+                       "backup; start it, or add {0} to --lost-controllers if its state directory "
+                       "is lost",
+                       addresses[index], list.status());
+    }
+    summaries.push_back(FindLatestSummary(*list, cluster_id));
+  }
+  co_return summaries;
+}
+
 }  // namespace
 
 void SaveRecoverySummary(const GlobalOptions& global, const std::string& summary) {
-  const Status status = summary.empty() ? Status() : WriteSummary(global, summary);
-  if (status.ok()) return;
-  fmt::print(stderr,
-             "cleat: the recovery is not recorded for a metadata restore ({}); run `cleat metadata "
-             "backup` after it\n",
-             status);
+  if (summary.empty()) return;
+  WarnIfNotRecorded("recovery", WriteSummary(global, kRecoverySuffix, summary));
 }
 
-std::string LoadRecoverySummary(const GlobalOptions& global) {
-  Result<std::string> summary = ReadSummary(global);
-  if (summary.ok()) return *std::move(summary);
-  fmt::print(stderr, "cleat: not using the record of the last forced recovery: {}\n",
-             summary.status());
-  return {};
+void SaveDeletionSummary(const GlobalOptions& global) {
+  WarnIfNotRecorded("deletion", WriteDeletionSummary(global));
+}
+
+Result<std::vector<std::string>> CollectRecoverySummaries(
+    const GlobalOptions& global, AdminSession& session, uint64_t cluster_id,
+    const std::vector<std::string>& lost_addresses) {
+  std::vector<std::string> summaries;
+  for (const auto& [suffix, change] :
+       {std::pair(kRecoverySuffix, "forced recovery"), std::pair(kDeletionSuffix, "deletion")}) {
+    if (Result<std::string> summary = ReadSummary(global, suffix); summary.ok()) {
+      summaries.push_back(*std::move(summary));
+    } else {
+      fmt::print(stderr, "cleat: not using the record of the last {}: {}\n", change,
+                 summary.status());
+    }
+  }
+  CLEAT_ASSIGN_OR_RETURN(const std::vector<std::string> kept,
+                         session.Run([&](AdminSession::Context& context) {
+                           return CollectControllerSummaries(context, cluster_id, lost_addresses);
+                         }));
+  summaries.insert(summaries.end(), kept.begin(), kept.end());
+  std::erase(summaries, "");
+  return summaries;
 }
 
 }  // namespace cleat

@@ -1,17 +1,24 @@
 #pragma once
 
-// The cluster's summary as of an administrator's last forced recovery. It is kept beside the
-// configuration file, because a restore may find no node or controller that saw the recovery.
-// A failure only prints a warning: it must not prevent a last resort.
+// What a metadata restore needs to know of later forced recoveries and deletions, besides what the
+// chunkservers report. The commands keep it beside the configuration file, because a restore may
+// find no node or controller that saw them. A failure to save or load it only prints a warning.
 
 #include <string>
+#include <vector>
 
-#include "cli/command.h"
+#include "cli/admin_session.h"
 
 namespace cleat {
 
+// `summary` is that of a ForcedRecoveryPlan.
 void SaveRecoverySummary(const GlobalOptions& global, const std::string& summary);
-// Returns an empty string if there is none.
-std::string LoadRecoverySummary(const GlobalOptions& global);
+// Call after a volume's deletion.
+void SaveDeletionSummary(const GlobalOptions& global);
+// Returns the saved summaries, and each controller's latest of cluster `cluster_id`. Fails if a
+// controller does not answer, unless `lost_addresses` has its address.
+Result<std::vector<std::string>> CollectRecoverySummaries(
+    const GlobalOptions& global, AdminSession& session, uint64_t cluster_id,
+    const std::vector<std::string>& lost_addresses);
 
 }  // namespace cleat

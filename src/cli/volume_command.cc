@@ -2,6 +2,7 @@
 
 #include "base/parse.h"
 #include "cli/admin_session.h"
+#include "cli/recovery_summary.h"
 #include "cli/report.h"
 #include "cli/volume_force_recover.h"
 #include "cli/volume_verify.h"
@@ -112,6 +113,7 @@ Status DeleteVolume(const GlobalOptions& global, const VolumeOptions& options) {
   request.set_name(options.name);
   request.set_request_token(GenerateRequestToken());
   CLEAT_RETURN_IF_ERROR(ChangeVolume(global, kDeleteVolume, request));
+  SaveDeletionSummary(global);
   PrintReport(global, {{"name", options.name}, {"deleted", true}},
               {{fmt::format("Volume {} was deleted", options.name)}});
   return {};

@@ -38,6 +38,9 @@ void PrintPlan(const GlobalOptions& global, const proto::ForcedRecoveryPlan& pla
     rows.push_back(
         {fmt::format("The recovery deletes snapshot {}: a source may lack its writes", name)});
   }
+  for (const std::string& deferral : plan.deferrals()) {
+    rows.push_back({fmt::format("Another chunk needs a later recovery: {}", deferral)});
+  }
   if (is_forced) rows.push_back({"These chunks are being rebuilt from their most recent replicas"});
   ReportJson report = ConvertToJson(plan);
   report.erase("cluster_summary");

@@ -27,12 +27,22 @@ ChunkWriter::ChunkWriter(Router& router, Listener& listener, uint64_t chunk_inde
       volume_needs_reserve_(volume_needs_reserve),
       dependent_budget_(dependent_budget) {}
 
-std::vector<UnansweredWrite> ChunkWriter::ListUnansweredWrites() const {
+std::vector<UnansweredWrite> ChunkWriter::RepeatUnansweredWrites() {
   std::vector<UnansweredWrite> writes;
   for (const std::unique_ptr<Entry>& entry : entries_) {
-    if (entry && (entry->state == State::kSent || entry->state == State::kNoSpace)) {
-      writes.push_back({entry->wire_id, entry->write.range});
-    }
+    if (!entry || !entry->IsUnanswered()) continue;
+    writes.push_back({entry->wire_id, entry->write.range});
+    entry->ResendCall();
+  }
+  return writes;
+}
+
+std::list<AbandonedWrite> ChunkWriter::ListAbandonedWrites() const {
+  std::list<AbandonedWrite> writes;
+  for (const std::unique_ptr<Entry>& entry : entries_) {
+    if (!entry || !entry->is_abandoned) continue;
+    writes.emplace_back(router_, entry->MakeRequest(), entry->write.payload,
+                        entry->ListDependencies());
   }
   return writes;
 }
@@ -125,7 +135,10 @@ void ChunkWriter::SendCandidates() {
 }
 
 void ChunkWriter::HandleAnswer(Entry& entry, const Status& status) {
-  if (!status.ok() && !router_.GetFailure().ok()) return;  // The owner fails every write.
+  if (!status.ok() && !router_.GetFailure().ok()) {
+    entry.is_abandoned = entry.HasBeenSent();
+    return;  // The owner fails every write.
+  }
   const bool has_omitted_payload = std::exchange(entry.omits_payload, false);
   if (!status.ok() && router_.AdoptSnapshotId(status)) {
     entry.omits_payload = entry.write.GetShape().IsBulk();
@@ -207,28 +220,33 @@ Task<Status> ChunkWriter::CallPrimary(Entry& entry, bool may_use_reserve) {
   return answer;
 }
 
-Status ChunkWriter::Entry::SendAttempt(Rpc& rpc, const std::shared_ptr<Channel>& channel) {
-  absl::InlinedVector<uint64_t, 3> trailer;
+WriteRequest ChunkWriter::Entry::MakeRequest() const {
+  return {.chunk = owner.chunk_,
+          .range = write.range,
+          .writer_epoch = owner.writer_epoch_,
+          .request_id = wire_id,
+          .completed_below = owner.entries_.front()->wire_id,
+          .payload_crc = write.payload_crc};
+}
+
+DependencyList ChunkWriter::Entry::ListDependencies() const {
+  DependencyList ids;
   for (const WriteIndex dependency_index : dependencies) {
     if (const Entry* dependency = owner.FindEntry(dependency_index)) {
-      trailer.push_back(dependency->wire_id);
+      ids.push_back(dependency->wire_id);
     }
   }
-  if (CLEAT_MUTATION("ignore_depends_on")) trailer.clear();
-  const SnapshotId snapshot_id = owner.router_.GetSnapshotId();
-  if (snapshot_id != 0) trailer.insert(trailer.begin(), snapshot_id);
+  if (CLEAT_MUTATION("ignore_depends_on")) ids.clear();
+  return ids;
+}
+
+Status ChunkWriter::Entry::SendAttempt(Rpc& rpc, const std::shared_ptr<Channel>& channel) {
+  Packet<WriteRequest> packet =
+      MakeWritePacket(MakeRequest(), omits_payload ? Buffer() : write.payload,
+                      owner.router_.GetSnapshotId(), ListDependencies());
+  packet.is_urgent = write.is_serial;
   const auto write_method = may_use_reserve ? kWriteFromReserve : kWrite;
-  return Start(rpc, channel, write.payload.empty() ? kDiscard : write_method,
-               {.body = {.chunk = owner.chunk_,
-                         .range = write.range,
-                         .writer_epoch = owner.writer_epoch_,
-                         .request_id = wire_id,
-                         .completed_below = owner.entries_.front()->wire_id,
-                         .payload_crc = write.payload_crc,
-                         .has_snapshot_id = snapshot_id != 0},
-                .payload = omits_payload ? Buffer() : write.payload,
-                .trailer = Buffer::CopyFrom(ViewArrayBytes<uint64_t>(trailer)),
-                .is_urgent = write.is_serial});
+  return Start(rpc, channel, write.payload.empty() ? kDiscard : write_method, std::move(packet));
 }
 
 Result<Duration> ChunkWriter::Entry::AcceptResponse(Message response) {

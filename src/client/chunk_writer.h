@@ -3,10 +3,12 @@
 #include <absl/container/btree_set.h>
 
 #include <deque>
+#include <list>
 #include <memory>
 #include <optional>
 
 #include "base/byte_budget.h"
+#include "client/abandoned_write.h"
 #include "client/last_writer_map.h"
 #include "client/log_detector.h"
 #include "client/router.h"
@@ -56,8 +58,11 @@ class ChunkWriter {
   ChunkWriter(const ChunkWriter&) = delete;
 
   bool IsIdle() const { return entries_.empty(); }
-  // Returns the incomplete writes that may be committed, with the IDs that the primary knows.
-  std::vector<UnansweredWrite> ListUnansweredWrites() const;
+  // Sends each write that may be committed, unless a copy is in flight. Returns them, with the IDs
+  // that the primary knows.
+  std::vector<UnansweredWrite> RepeatUnansweredWrites();
+  // Returns copies of the writes whose calls the router's failure has ended.
+  std::list<AbandonedWrite> ListAbandonedWrites() const;
   // Whether an incomplete write has ever been sent, even if it is now held or refused.
   bool HasSentIncompleteWrite() const;
   // Fixes the write's position in the order. It is sent only after Release.
@@ -89,6 +94,9 @@ class ChunkWriter {
     void HandleAnswer(const Status& status) override { owner.HandleAnswer(*this, status); }
     bool IsDiscard() const override { return write.payload.empty(); }
 
+    WriteRequest MakeRequest() const;
+    DependencyList ListDependencies() const;
+
     ChunkWriter& owner;
     WriteIndex index;
     ChunkWrite write;
@@ -97,6 +105,7 @@ class ChunkWriter {
     RequestId wire_id = 0;
     State state = State::kUnreleased;
     bool may_use_reserve = false;
+    bool is_abandoned = false;
     bool omits_payload = false;          // See kWrite.
     std::optional<uint64_t> log_offset;  // See LogDetector.
     Status refusal;

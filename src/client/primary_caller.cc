@@ -48,6 +48,8 @@ void PrimaryCall::CancelCall() {
   if (caller_ != nullptr) caller_->Unregister(*this);
 }
 
+void PrimaryCall::ResendCall() { caller_->ResendWithoutWindow(*this); }
+
 void PrimaryCall::HandleResult(Result<Message> result) {
   caller_->HandleResponse(*this,
                           result.ok() ? AcceptResponse(*std::move(result)) : result.status());
@@ -58,6 +60,7 @@ void PrimaryCaller::StartCall(PrimaryCall& call, RequestShape shape, WaitTimes<C
   const Instant now = clock_.Now();
   call.caller_ = this;
   call.index_ = next_call_index_++;
+  call.has_been_sent_ = false;
   call.shape_ = shape;
   call.priority_ = priority_.AddRequest(shape);
   call.is_in_burst_ = bursts_.AddRequest(shape, now) && call.priority_.is_foreground;
@@ -244,6 +247,7 @@ void PrimaryCaller::StartAttempt(PrimaryCall& call, Instant now) {
     if (call.send_time_) call.send_time_ = now;
   }
   call.attempt_time_ = now;
+  call.has_been_sent_ = true;
   const Status status = call.SendAttempt(rpc_, GetMonitor(call).GetChannel());
   if (status.ok()) return;
   // Not EndAttempt, since `window_wait_` may be the caller.
@@ -319,6 +323,19 @@ Task<> PrimaryCaller::MeasurePath() {
     path_latency_ = std::min(2 * (clock_.Now() - start_time), kMaxPathLatency);
   }
   co_await Sleep(clock_, kCallProbeInterval);
+}
+
+void PrimaryCaller::ResendWithoutWindow(PrimaryCall& call) {
+  if (!server_ || call.attempt_time_) return;
+  const Instant now = clock_.Now();
+  refused_calls_.erase(call.index_);
+  call.window_wait_ = {};
+  if (call.has_window_ && !call.send_time_) {
+    GetFlow(call).waiting_calls.erase(call.index_);
+    GetFlow(call).window.AddRequest(GetCost(call.shape_.payload_bytes));
+    call.send_time_ = now;
+  }
+  StartAttempt(call, now);
 }
 
 void PrimaryCaller::ResendRefused(CallMap::iterator refused) {

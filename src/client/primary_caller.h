@@ -97,6 +97,7 @@ class PrimaryCaller {
   // Updates `path_latency_` during a backlog, which has no foreground requests. Call it only while
   // the window is small, or it would measure its own queue.
   Task<> MeasurePath();
+  void ResendWithoutWindow(PrimaryCall& call);
   void ResendRefused(CallMap::iterator refused);
   void ResendRefusedInRotation();
   CallMonitor& GetMonitor(const PrimaryCall& call) const;

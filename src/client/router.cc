@@ -56,6 +56,11 @@ void Router::StartCall(PrimaryCall& call, uint64_t chunk_index, RequestShape sha
 void Router::StartUnthrottledCall(PrimaryCall& call, uint64_t chunk_index, RequestShape shape,
                                   WaitTimes<ClientWait>* waits) {
   if (!failure_.ok()) return call.HandleAnswer(failure_);
+  StartCallDespiteFailure(call, chunk_index, shape, waits);
+}
+
+void Router::StartCallDespiteFailure(PrimaryCall& call, uint64_t chunk_index, RequestShape shape,
+                                     WaitTimes<ClientWait>* waits) {
   CLEAT_CHECK(chunk_index < chunks_.size());
   active_chunks_.insert(chunk_index);
   if (!tick_timer_.IsPending()) ScheduleTick();
@@ -181,9 +186,12 @@ Task<> Router::ChargeChunk(uint64_t chunk_index, Packet<ChargeRequest> request,
 }
 
 void Router::Fail(const Status& status) {
-  if (!failure_.ok()) return;
-  failure_ = status;
-  for (const uint64_t index : active_chunks_) chunks_[index].FailCalls(status);
+  // The calls that have started since a fence end only if the volume is deleted.
+  if (!failure_.ok() && status.code() != StatusCode::kNotFound) return;
+  const bool is_first_failure = failure_.ok();
+  if (is_first_failure) failure_ = status;
+  for (const uint64_t index : active_chunks_) chunks_[index].FailCalls(failure_);
+  if (!is_first_failure) return;
   throttle_.SetLimits({});  // The requests that wait for it fail at once.
   failed_.Set();
 }

@@ -36,6 +36,9 @@ class Router final : private PrimaryCaller::Listener {
   // As StartCall, for a request that the volume's limits do not count.
   void StartUnthrottledCall(PrimaryCall& call, uint64_t chunk_index, RequestShape shape,
                             WaitTimes<ClientWait>* waits = nullptr);
+  // As StartUnthrottledCall, also after GetFailure has become an error. Never answers inline.
+  void StartCallDespiteFailure(PrimaryCall& call, uint64_t chunk_index, RequestShape shape,
+                               WaitTimes<ClientWait>* waits = nullptr);
   // Counts the time for which a request was queued before StartCall.
   void AddQueueTime(Duration time) { waits_.Add(ClientWait::kQueue, time); }
 

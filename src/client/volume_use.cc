@@ -6,14 +6,13 @@ proto::ReportUseRequest VolumeUse::BuildReport() {
   proto::ReportUseRequest request = identity_;
   const std::span<AcknowledgedRecords> records = router_.GetAcknowledgedRecords();
   for (const auto& [chunk_index, epoch] : GetWitnessRequests().TakeRequests()) {
-    // The answer would promise to repeat that write, which a reader may have seen.
-    if (writer_.HasAbandonedWrite(chunk_index)) continue;
     // The writer has sent nothing to a chunk that a resize has added without its knowledge.
     if (chunk_index < records.size()) records[chunk_index].SealEpoch(epoch);
     proto::WitnessReport& report = AddWitnessReport(request, chunk_index);
     report.set_epoch(epoch);
     report.set_writer_epoch(identity_.writer_epoch());
-    const std::vector<UnansweredWrite> writes = writer_.ListUnansweredWrites(chunk_index);
+    const std::vector<UnansweredWrite> writes = writer_.RepeatUnansweredWrites(chunk_index);
+    report.set_sends_unanswered_writes(true);
     report.set_unanswered_writes(std::string(ViewArrayBytes<UnansweredWrite>(writes)));
   }
   return request;
@@ -27,7 +26,9 @@ proto::ReportUseRequest VolumeUse::BuildCloseReport() {
     if (!records[chunk_index].GetRuns().empty()) AddWitnessReport(request, chunk_index);
   }
   // A reader may have seen such a write, and nobody will repeat it.
-  request.set_has_unidentified_acknowledgments(writer_.HasUnacknowledgedWrite());
+  for (const uint64_t index : writer_.ListUnansweredChunks())
+    request.add_unanswered_chunk_indexes(index);
+  request.set_has_unidentified_acknowledgments(!request.unanswered_chunk_indexes().empty());
   return request;
 }
 

@@ -10,7 +10,7 @@ namespace cleat {
 class VolumeUse final : public UseReporter::Source {
  public:
   // `identity` has the fields that are the same in every report.
-  VolumeUse(Router& router, const VolumeWriter& writer, proto::ReportUseRequest identity)
+  VolumeUse(Router& router, VolumeWriter& writer, proto::ReportUseRequest identity)
       : router_(router), writer_(writer), identity_(std::move(identity)) {}
 
   void MarkOpenSucceeded() { identity_.set_has_fenced(true); }
@@ -24,7 +24,7 @@ class VolumeUse final : public UseReporter::Source {
   proto::WitnessReport& AddWitnessReport(proto::ReportUseRequest& request, uint64_t chunk_index);
 
   Router& router_;
-  const VolumeWriter& writer_;
+  VolumeWriter& writer_;
   proto::ReportUseRequest identity_;
 };
 

@@ -51,17 +51,26 @@ Task<Status> VolumeWriter::Retry(RequestId request_id, Duration timeout) {
   return MakeCompletedTask(std::move(status));
 }
 
-std::vector<UnansweredWrite> VolumeWriter::ListUnansweredWrites(uint64_t chunk_index) const {
+std::vector<UnansweredWrite> VolumeWriter::RepeatUnansweredWrites(uint64_t chunk_index) {
+  if (!router_.GetFailure().ok()) AbandonWrites();  // `failure_watcher_` may not have run yet.
   const auto writer = chunk_writers_.find(chunk_index);
-  if (writer == chunk_writers_.end()) return {};
-  return writer->second.ListUnansweredWrites();
+  if (writer != chunk_writers_.end()) return writer->second.RepeatUnansweredWrites();
+  std::vector<UnansweredWrite> writes;
+  const auto abandoned = abandoned_writes_.find(chunk_index);
+  if (abandoned == abandoned_writes_.end()) return writes;
+  for (AbandonedWrite& write : abandoned->second) {
+    if (!write.IsAcknowledged()) writes.push_back(write.RepeatWrite());
+  }
+  return writes;
 }
 
-bool VolumeWriter::HasUnacknowledgedWrite() const {
-  return !abandoned_chunk_indexes_.empty() ||
-         std::ranges::any_of(chunk_writers_, [](const auto& entry) {
-           return entry.second.HasSentIncompleteWrite();
-         });
+absl::btree_set<uint64_t> VolumeWriter::ListUnansweredChunks() const {
+  absl::btree_set<uint64_t> indexes;
+  for (const auto& [chunk_index, writes] : abandoned_writes_) indexes.insert(chunk_index);
+  for (const auto& [chunk_index, writer] : chunk_writers_) {
+    if (writer.HasSentIncompleteWrite()) indexes.insert(chunk_index);
+  }
+  return indexes;
 }
 
 void VolumeWriter::HandleWriteFinished(uint64_t chunk_index, RequestId request_id,
@@ -227,13 +236,18 @@ void VolumeWriter::RememberFailure(RequestId request_id, const Status& status) {
   }
 }
 
-Task<> VolumeWriter::FailRequestsWithVolume() {
-  co_await router_.WaitForFailure();
+void VolumeWriter::AbandonWrites() {
   size_checks_.CancelAll();
   for (const auto& [chunk_index, writer] : chunk_writers_) {
-    if (writer.HasSentIncompleteWrite()) abandoned_chunk_indexes_.insert(chunk_index);
+    if (writer.HasSentIncompleteWrite())
+      abandoned_writes_.emplace(chunk_index, writer.ListAbandonedWrites());
   }
   chunk_writers_.clear();
+}
+
+Task<> VolumeWriter::FailRequestsWithVolume() {
+  co_await router_.WaitForFailure();
+  AbandonWrites();
   queue_ = {};
   absl::btree_set<RequestId> request_ids;
   for (const auto& [request_id, request] : requests_) request_ids.insert(request_id);

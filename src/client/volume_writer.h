@@ -32,14 +32,10 @@ class VolumeWriter final : private ChunkWriter::Listener {
   Task<Status> Issue(ByteRange range, Buffer data, WriteOptions options, Duration timeout);
   Task<Status> Retry(RequestId request_id, Duration timeout);
   void DisableWriteCancellation() { may_cancel_writes_ = false; }
-  // See ChunkWriter.
-  std::vector<UnansweredWrite> ListUnansweredWrites(uint64_t chunk_index) const;
-  // Whether the failure of the handle has ended a write to the chunk that may be committed.
-  bool HasAbandonedWrite(uint64_t chunk_index) const {
-    return abandoned_chunk_indexes_.contains(chunk_index);
-  }
-  // Whether a write to any chunk may be committed without an acknowledgment.
-  bool HasUnacknowledgedWrite() const;
+  // See ChunkWriter and AbandonedWrite.
+  std::vector<UnansweredWrite> RepeatUnansweredWrites(uint64_t chunk_index);
+  // Returns the indexes of the chunks to which a write may be committed without an acknowledgment.
+  absl::btree_set<uint64_t> ListUnansweredChunks() const;
 
  private:
   struct Waiter {
@@ -88,6 +84,7 @@ class VolumeWriter final : private ChunkWriter::Listener {
   Task<> ReleaseIfVolumeGrew(ByteRange range, PartList parts);
   void Finish(RequestId request_id, const Status& status);
   void RememberFailure(RequestId request_id, const Status& status);
+  void AbandonWrites();
   Task<> FailRequestsWithVolume();
 
   Router& router_;
@@ -108,7 +105,8 @@ class VolumeWriter final : private ChunkWriter::Listener {
   bool needs_reserve_ = false;  // See ChunkWriter.
   ByteBudget dependent_budget_{kPriorityBudgetCost / 3};
   std::map<uint64_t, ChunkWriter> chunk_writers_;
-  absl::btree_set<uint64_t> abandoned_chunk_indexes_;
+  // By chunk index. It has each chunk that had a sent and incomplete write at the failure.
+  std::map<uint64_t, std::list<AbandonedWrite>> abandoned_writes_;
   TaskGroup size_checks_;
   Task<> failure_watcher_;
 };

@@ -8,6 +8,8 @@ namespace {
 constexpr size_t kMaxEntriesOfWriter = 16'384;
 constexpr size_t kMaxWaitersOfCommand = 16;
 constexpr Duration kLedgerRemovalInterval = 5s;
+constexpr Duration kMinRestoreRetryTime = 1s;
+constexpr Duration kMaxRestoreRetryTime = 5s;
 
 }  // namespace
 
@@ -47,10 +49,12 @@ Task<> ChangeLedger::ServeAttempt(proto::ChangeTicket ticket, std::string subjec
   }
   const Duration issue_time(ticket.issue_time_ns());
   account.latest_issue_times[subject] = issue_time;
-  // The attempts that a frozen leader refuses must not overtake the restore that they wait for.
-  if (!context_.is_frozen || subject.empty()) {
-    account.latest_issue_time = std::max(account.latest_issue_time, issue_time);
+  if (subject.empty()) account.restore_retry_deadline = Instant::min();
+  if (context_.Now() < account.restore_retry_deadline) {
+    co_return responder.SendStatus(
+        {StatusCode::kUnavailable, "a metadata restore is about to start"});
   }
+  account.latest_issue_time = std::max(account.latest_issue_time, issue_time);
   Command& command = account.commands[token];
   command.waiters.push_back(std::move(responder));
 
@@ -64,7 +68,7 @@ Task<> ChangeLedger::ServeAttempt(proto::ChangeTicket ticket, std::string subjec
   }
 }
 
-Status ChangeLedger::CheckTicket(const Account& account, const proto::ChangeTicket& ticket,
+Status ChangeLedger::CheckTicket(Account& account, const proto::ChangeTicket& ticket,
                                  const std::string& subject) const {
   if (ticket.term() != context_.term ||
       std::cmp_greater(ticket.issue_time_ns(), last_issue_time_.count())) {
@@ -78,6 +82,12 @@ Status ChangeLedger::CheckTicket(const Account& account, const proto::ChangeTick
   const auto latest = account.latest_issue_times.find(subject);
   if (subject.empty() ? issue_time < account.latest_issue_time
                       : latest != account.latest_issue_times.end() && issue_time < latest->second) {
+    // Frequent commands would overtake each further attempt of a restore too.
+    if (subject.empty()) {
+      account.restore_retry_deadline =
+          context_.Now() +
+          std::min(kMinRestoreRetryTime + 4 * (GetTermAge() - issue_time), kMaxRestoreRetryTime);
+    }
     return {StatusCode::kUnavailable, "a later request has overtaken this one"};
   }
   return {};

@@ -48,9 +48,10 @@ class ChangeLedger {
     std::map<uint64_t, Command> commands;                // By token.
     std::map<std::string, Duration> latest_issue_times;  // By subject: of the started attempts.
     Duration latest_issue_time{};                        // Of all subjects.
+    Instant restore_retry_deadline = Instant::min();     // No other attempt starts until then.
   };
 
-  Status CheckTicket(const Account& account, const proto::ChangeTicket& ticket,
+  Status CheckTicket(Account& account, const proto::ChangeTicket& ticket,
                      const std::string& subject) const;
   void RemoveExpiredEntries();
   Duration GetTermAge() const { return context_.Now() - context_.elected_at; }

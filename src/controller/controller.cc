@@ -74,6 +74,9 @@ class ElectedController final : public Controller {
     rpc_.Serve(kGetControllerState, [this](const Packet<Empty>&, const Responder& responder) {
       responder.SendResponse(Packet<proto::ControllerState>{DescribeState()});
     });
+    rpc_.Serve(kListKeptSummaries, [this](const Packet<Empty>&, const Responder& responder) {
+      responder.SendResponse(Packet<proto::SummaryList>{summaries_.ListReducedSummaries()});
+    });
     rpc_.Serve(kAddSummaries, [this](const auto& list, const Responder& responder) {
       if (!IsLeader()) return responder.SendStatus(Status(StatusCode::kNotLeader));
       for (const std::string& summary : list.body.summaries())
@@ -268,8 +271,10 @@ class ElectedController final : public Controller {
 
   void AddEarlierSummaries() {
     // An administrator may have rehearsed a restore, as if on a disk that joined after each one.
-    leader_->GetRestoreVerifier().AddSummary(
-        leader_->GetContext().state.cluster.record.recovery_summary(), UINT64_MAX);
+    for (const std::string& summary :
+         leader_->GetContext().state.cluster.record.recovery_summaries()) {
+      leader_->GetRestoreVerifier().AddSummary(summary, UINT64_MAX);
+    }
     for (const std::string& summary : summaries_.GetEarlierSummaries())
       leader_->GetRestoreVerifier().AddSummary(summary);
   }

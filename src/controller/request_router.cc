@@ -367,6 +367,11 @@ void ServeClusterMethods(Router& router) {
     *revoked.mutable_credential_ids() = context.state.revocations.record.credential_ids();
     return revoked;
   });
+  router.ServeQuery(kGetDeletionSummary, [](LeaderContext& context, Empty, const auto&) {
+    proto::ClusterSummary summary;
+    CLEAT_CHECK(summary.ParseFromString(EncodeSummary(context.state)));
+    return ExtractDeletions(summary);
+  });
   router.ServeTask(kBackUpMetadata, [](Leader& leader, proto::BackupRequest request, const auto&) {
     return leader.GetBackupService().BackUp(std::move(request));
   });

@@ -188,6 +188,12 @@ std::optional<PrimaryWait> Sequencer::FindBlocker(const Request& request) const 
       window_.Overlaps(GetConflictRange(header))) {
     return PrimaryWait::kOverlap;
   }
+  // M5. The prefix in its acknowledgment must pass any marker, to cover the earlier writers'
+  // writes.
+  if (header.type == RecordType::kFence && HasUncommitted() &&
+      !CLEAT_MUTATION("fence_passes_uncommitted")) {
+    return PrimaryWait::kOverlap;
+  }
   // X4. Each cut can take a layer, and only the controller limits their number.
   if (const SnapshotId id = snapshots_.GetLatestId(); header.snapshot_id > id &&
                                                       snapshots_.HasLiveSnapshot(id, id) &&

@@ -32,6 +32,9 @@ struct WitnessReport {
   LogRuns acknowledged;
   WriterEpoch writer_epoch = 0;
   std::vector<UnansweredWrite> unanswered_writes;  // A reader may already have seen them.
+  bool sends_unanswered_writes = false;            // Otherwise its windows may hold some back.
+  // Bounds the fences and markers that may be committed, although no witness knows them.
+  uint32_t unwitnessed_record_count = 0;
 };
 
 // A writer's acknowledgments for one chunk. Those of the latest epoch suffice, because its merge

@@ -3,6 +3,7 @@
 // A controller that is not the leader answers kNotLeader. An unknown name is kNotFound.
 
 #include "rpc/admin.pb.h"
+#include "rpc/cluster_summary.pb.h"
 #include "rpc/wire.h"
 
 namespace cleat {
@@ -49,5 +50,9 @@ inline constexpr Method<Empty, proto::RevokedCredentials> kListRevokedCredential
 inline constexpr Method<proto::BackupRequest, proto::BackupPage> kBackUpMetadata{110,
                                                                                  kAdministrators};
 inline constexpr Method<proto::RestoreRequest, Empty> kRestoreMetadata{111, kAdministrators};
+// These two are for RestoreRequest.recovery_summaries. The first has only the deleted volumes.
+inline constexpr Method<Empty, proto::ClusterSummary> kGetDeletionSummary{112, kAdministrators};
+// Every controller answers this one, with the summaries of its discarded and its present metadata.
+inline constexpr Method<Empty, proto::SummaryList> kListKeptSummaries{113, kAdministrators};
 
 }  // namespace cleat

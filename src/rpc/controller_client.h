@@ -83,6 +83,7 @@ class ControllerClient {
   const std::vector<std::shared_ptr<Channel>>& GetChannels() const { return channels_; }
 
   static bool IsRetryable(const Status& status);
+  static bool IsUnknownMethod(const Status& status);
   // Returns `status` with the controller's address.
   static Status AddAddress(const std::string& address, const Status& status);
   // In both, `failures` has the latest of each controller. That all are kPeerRejected suggests a
@@ -133,7 +134,6 @@ class ControllerClient {
     co_return co_await CallOnce(method, request, get_timeout());
   }
 
-  static bool IsUnknownMethod(const Status& status);
   Status HandleFailure(size_t index, const Status& status);
 
   Runtime& runtime_;

@@ -147,6 +147,20 @@ std::optional<RecordHeader> RecordLog::FindHeader(Epoch epoch, Seq seq) const {
   return record ? std::optional(record->header) : std::nullopt;
 }
 
+std::vector<RecordHeader> RecordLog::ListHeaders(const LogRuns& runs) const {
+  std::vector<RecordHeader> headers;
+  for (const LogRun& run : runs) {
+    for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
+      if (const auto record = records_.Find(run.epoch, seq)) headers.push_back(record->header);
+    }
+  }
+  return headers;
+}
+
+const RequestTable& RecordLog::GetCheckpointRequestTable() const {
+  return metadata_.GetDurable().checkpoint.request_table;
+}
+
 LogRuns RecordLog::ListRecords() const {
   LogRuns runs;
   records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
@@ -159,7 +173,7 @@ LogRuns RecordLog::ListRecords() const {
 uint64_t RecordLog::GetBytesPastPrefix() const { return records_.GetBytesPastPrefix(); }
 
 RequestTable RecordLog::BuildRequestTable() const {
-  RequestTable table = metadata_.GetDurable().checkpoint.request_table;
+  RequestTable table = GetCheckpointRequestTable();
   records_.ForEachLive([&](const std::shared_ptr<LoggedRecord>& record) {
     if (record->is_durable) table.Apply(record->header);
   });

@@ -61,6 +61,9 @@ class RecordLog {
   RecordPresence FindRecord(Epoch epoch, Seq seq) const;
   // Returns the header of a live record, durable or pending.
   std::optional<RecordHeader> FindHeader(Epoch epoch, Seq seq) const;
+  // The headers of those of `runs` that are live or staged.
+  std::vector<RecordHeader> ListHeaders(const LogRuns& runs) const;
+  const RequestTable& GetCheckpointRequestTable() const;
   // The live, durable records.
   LogRuns ListRecords() const;
   // Payload bytes of live records above `contiguous_seq`, pending ones included.

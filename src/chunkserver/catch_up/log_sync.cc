@@ -38,7 +38,9 @@ Task<Status> LogSync::StartEpoch(MergedLog log, StartOptions options) {
     const bool has_passed_log = stored.GetState().checkpoint_seq > log.last_seq;
     const Seq image_valid_at =
         options.ignores_image_valid_at || has_passed_log ? 0 : stored.GetState().image_valid_at;
-    StartPlan plan = PlanStart(log, replica_.SummarizeLog(), image_valid_at);
+    StartPlan plan =
+        PlanStart(log, replica_.SummarizeLog(),
+                  std::max(image_valid_at, log.last_seq + options.repeated_write_count));
     const LogRuns absent = ListAbsentRecords(stored.GetRecordLog(), plan.missing);
     if (stored.GetState().IsPartial() && (plan.needs_copy || !options.allows_floor)) {
       CLEAT_CO_RETURN_IF_ERROR(co_await CopyTowardsFloor());
@@ -52,6 +54,8 @@ Task<Status> LogSync::StartEpoch(MergedLog log, StartOptions options) {
       CLEAT_CO_RETURN_IF_ERROR(co_await ObtainRecords(absent, /*is_staged=*/true));
     } else if (HasOpenCopy()) {
       CLEAT_CO_RETURN_IF_ERROR(co_await copier_.AbortCopy());
+    } else if (options.only_stages) {
+      co_return Status();
     } else {
       CLEAT_CO_RETURN_IF_ERROR(co_await stored.GetRecordLog().Start(
           session_.GetEpoch(), std::move(plan.records), plan.last_seq));
@@ -59,6 +63,19 @@ Task<Status> LogSync::StartEpoch(MergedLog log, StartOptions options) {
   }
   replica_.ResetDeclinedGrantCount();
   co_return Status();
+}
+
+Task<Status> LogSync::StageNewRecords(std::vector<Record> records) {
+  for (;; session_.RecordStep()) {
+    std::erase_if(records, [this](const Record& record) {
+      return replica_.GetRecordLog().FindRecord(record.header.epoch, record.header.seq) ==
+             RecordPresence::kDurable;
+    });
+    if (records.empty()) co_return Status();
+    const auto count = static_cast<ptrdiff_t>(std::min<size_t>(records.size(), kMaxFetchRecords));
+    CLEAT_CO_RETURN_IF_ERROR(
+        co_await StageRecords(session_, std::vector(records.begin(), records.begin() + count)));
+  }
 }
 
 Task<> LogSync::RepairRecords() {

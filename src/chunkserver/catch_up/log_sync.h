@@ -8,6 +8,8 @@ namespace cleat {
 struct StartOptions {
   bool ignores_image_valid_at = false;  // Otherwise the log must reach that seq (C4).
   bool allows_floor = false;            // Otherwise a partial replica completes its image first.
+  uint64_t repeated_write_count = 0;    // These records of the epoch follow the log (M5).
+  bool only_stages = false;             // Stops once the log is durable.
 };
 
 // Brings one replica up to date within one sealed epoch, by fetching records or, where a source
@@ -34,6 +36,8 @@ class LogSync {
 
   // Makes `log` durable and starts its epoch.
   Task<Status> StartEpoch(MergedLog log, StartOptions options);
+  // Makes those of `records` durable that are not yet. They belong to the epoch, before its start.
+  Task<Status> StageNewRecords(std::vector<Record> records);
   // Fetches the records whose local payload is lost, as far as a source has them and the log has
   // room. A checkpoint would turn them into damaged blocks, which cover their neighbors' bytes too.
   Task<> RepairRecords();

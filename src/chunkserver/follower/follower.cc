@@ -91,9 +91,10 @@ void Follower::HandleStart(const std::shared_ptr<Channel>& channel,
   MergedLog log{epoch_,         start.merged_epoch,  start.checkpoint_seq,
                 start.last_seq, *std::move(records), start.stable_epoch};
   const FloorTerms terms = DecodeFloorTerms(message.payload);
-  if (log.IsValid() && !replica_.IsFollowing(epoch_) &&
-      !ConsiderFloor(SelectOffer(replica_, message.payload)) && !sync_task_.IsRunning()) {
-    sync_task_ = StartEpoch(std::move(log), terms);
+  if (log.IsValid() && start.repeated_write_count <= kMaxSeq - log.last_seq &&
+      !replica_.IsFollowing(epoch_) && !ConsiderFloor(SelectOffer(replica_, message.payload)) &&
+      !sync_task_.IsRunning()) {
+    sync_task_ = StartEpoch(std::move(log), terms, start.repeated_write_count);
   }
   SendStatus(*channel, 0);
 }
@@ -297,14 +298,15 @@ Task<> Follower::RaiseFloor(Floor floor) {
   SendStatus(*primary_channel_, 0);
 }
 
-Task<> Follower::StartEpoch(MergedLog log, FloorTerms terms) {
+Task<> Follower::StartEpoch(MergedLog log, FloorTerms terms, uint64_t repeated_write_count) {
   // P1. The primary knows that no epoch since `complete_epoch` has reused seq values or changed the
   // members. Without its prefix, this replica would have no floor to offer as the next primary.
   if (terms.complete_epoch == 0 || replica_.GetState().started_epoch < terms.complete_epoch) {
     replica_.ForgetCompletePrefix();
   }
-  const Status status =
-      co_await sync_.StartEpoch(std::move(log), {.allows_floor = terms.allows_floor != 0});
+  const Status status = co_await sync_.StartEpoch(
+      std::move(log),
+      {.allows_floor = terms.allows_floor != 0, .repeated_write_count = repeated_write_count});
   SendStatus(*primary_channel_, 0);
   if (status.ok()) co_return replica_.ResetSyncTimeouts();
   spdlog::debug("chunk {}: starting epoch {} failed: {}", replica_.GetChunk(), epoch_, status);

@@ -54,7 +54,7 @@ class Follower {
   // Returns whether a floor is being raised, which excludes `sync_task_`.
   bool ConsiderFloor(Floor offer);
   Task<> RaiseFloor(Floor floor);
-  Task<> StartEpoch(MergedLog log, FloorTerms terms);
+  Task<> StartEpoch(MergedLog log, FloorTerms terms, uint64_t repeated_write_count);
   Task<> CatchUp();
   void SetPrimary(const std::shared_ptr<Channel>& channel, ReplicaId primary_id, bool is_urgent);
   // See kQueuedRecordDelay.

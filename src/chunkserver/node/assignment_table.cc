@@ -15,6 +15,8 @@ std::optional<WitnessResponse> DecodeWitnessReport(const proto::WitnessReport& m
   WitnessResponse response{.chunk = {{message.volume_id()}, message.chunk_index()},
                            .epoch = message.epoch(),
                            .report = {*std::move(acknowledged), message.writer_epoch()}};
+  response.report.sends_unanswered_writes = message.sends_unanswered_writes();
+  response.report.unwitnessed_record_count = message.unwitnessed_record_count();
   std::string_view bytes = message.unanswered_writes();
   while (const auto write = ConsumeStruct<UnansweredWrite>(bytes)) {
     response.report.unanswered_writes.push_back(*write);

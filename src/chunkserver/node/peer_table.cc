@@ -224,11 +224,19 @@ void PeerTable::HandlePing(const PeerIdentity& sender, const Packet<Ping>& ping)
     return;
   }
   Peer& peer = entry->second;
-  if (std::exchange(peer.seen_disk, ping.body.disk) != ping.body.disk) peer.seen_positions.clear();
-  std::string_view trailer = ping.trailer.view();
-  peer.seen_positions.resize(trailer.size() / sizeof(uint64_t));
-  for (uint64_t& seen : peer.seen_positions)
-    seen = std::max(seen, *ConsumeStruct<uint64_t>(trailer));
+  // The controller has judged the earlier positions when it admitted a later process.
+  const uint64_t boot_count = ping.body.support.boot_count;
+  if (std::exchange(peer.seen_disk, ping.body.disk) != ping.body.disk ||
+      boot_count > peer.seen_boot_count) {
+    peer.seen_positions.clear();
+    peer.seen_boot_count = boot_count;
+  }
+  if (boot_count == peer.seen_boot_count) {
+    std::string_view trailer = ping.trailer.view();
+    peer.seen_positions.resize(trailer.size() / sizeof(uint64_t));
+    for (uint64_t& seen : peer.seen_positions)
+      seen = std::max(seen, *ConsumeStruct<uint64_t>(trailer));
+  }
 
   peer.support.AcceptRelease(ping.body.support.release, context_.term);
   const bool was_reachable = peer.support.IsReachable();
@@ -247,6 +255,7 @@ proto::PeerPositions PeerTable::GetPositions(const proto::PeerPositionsRequest& 
       entry != peers_.end() && entry->second.seen_disk.value == request.disk_id()) {
     const std::vector<uint64_t>& positions = entry->second.seen_positions;
     response.mutable_positions()->Add(positions.begin(), positions.end());
+    response.set_boot_count(entry->second.seen_boot_count);
   }
   return response;
 }

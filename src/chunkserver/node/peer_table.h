@@ -56,6 +56,7 @@ class PeerTable {
     std::shared_ptr<Channel> channel;
     int reference_count = 0;
     DiskId seen_disk;
+    uint64_t seen_boot_count = 0;
     std::vector<uint64_t> seen_positions;
   };
 

@@ -8,6 +8,7 @@
 #include "chunkserver/node/disk_monitor.h"
 #include "chunkserver/node/record_archive.h"
 #include "chunkserver/node/revocation_archive.h"
+#include "chunkserver/node/summary_archive.h"
 #include "chunkserver/node/version_archive.h"
 #include "replication/peer_support.h"
 #include "rpc/heartbeat_methods.h"
@@ -272,6 +273,9 @@ class Startup {
         RecordArchive archive(context_, nullptr);
         co_await archive.Load();
         request.set_chunk_records(archive.Encode());
+        SummaryArchive summary(context_, nullptr);
+        co_await summary.Load();
+        request.set_cluster_summary(summary.GetSummary());
       }
       request.set_can_raise_boot_count(true);
       request.set_erased_disk_id(erased_disk_id_);

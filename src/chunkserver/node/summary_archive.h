@@ -13,6 +13,7 @@ class SummaryArchive {
       : context_(context), on_saved_(std::move(on_saved)) {}
 
   Task<> Load();
+  const std::string& GetSummary() const { return summary_; }
   // Saves again if a file is damaged.
   Task<> Scrub();
   // Saves the response's summary, if it has one. A failed save is repeated.

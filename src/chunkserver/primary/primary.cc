@@ -140,6 +140,17 @@ void Primary::HoldRequest(uint64_t payload_bytes, Request request) {
   }
 }
 
+void Primary::HoldWrite(Submission&& submission, ClientReply reply) {
+  if (phase_ == PrimaryPhase::kReleased) return;
+  auto reservation = context_.waiting_requests.TryReserve(submission.record.payload.size());
+  if (!reservation) return;
+  const bool is_new = witness_.held_writes.AddWrite(
+      {std::move(submission), std::move(reply), std::move(reservation)});
+  if (!is_new || !witness_.request || !witness_.report) return;
+  progress_time_ = quorum_wait_time_.emplace(context_.Now());
+  witness_.changed.NotifyAll();
+}
+
 StableSnapshots Primary::MarkSnapshots(const SnapshotTable& target) {
   if (!serving_) return {};
   RecordRequest(context_.Now());
@@ -171,6 +182,7 @@ void Primary::HandleConfirmed(const Packet<ConfirmMessage>& message) {
 
 void Primary::HandleWitnessReport(WitnessReport report) {
   if (!witness_.request) return;
+  if (!witness_.report && !report.unanswered_writes.empty()) progress_time_ = context_.Now();
   witness_.report = std::move(report);
   witness_.changed.NotifyAll();
   SchedulePoll(kRequestTickInterval);
@@ -303,7 +315,12 @@ void Primary::AdvancePhase() {
   }
   if (serving_ && is_membership_stored_) SetPhase(PrimaryPhase::kServing);
   if (serving_ || !log_) return;
-  if (std::ranges::none_of(group_.GetVoters(), &FollowerLink::HasStarted) &&
+  // M5. A follower of release 0.3.0 starts without the repeated writes.
+  const auto has_started = [this](const ReplicaGroup::Link& voter) {
+    return voter->HasStarted() && (witness_.repeated_write_count == 0 ||
+                                   voter->GetStatus().contiguous_seq >= GetStartSeq());
+  };
+  if (std::ranges::none_of(group_.GetVoters(), has_started) &&
       !CLEAT_MUTATION("serve_after_one_start")) {
     return;
   }
@@ -313,8 +330,8 @@ void Primary::AdvancePhase() {
     }
     SetPhase(PrimaryPhase::kAwaitingMembers);
   }
-  const auto can_vote = [this](const ReplicaGroup::Link& voter) {
-    return voter->CanVote() && !group_.IsJoining(*voter);
+  const auto can_vote = [&](const ReplicaGroup::Link& voter) {
+    return has_started(voter) && voter->CanVote() && !group_.IsJoining(*voter);
   };
   if ((!replica_.CanVote() || std::ranges::none_of(group_.GetVoters(), can_vote)) &&
       !CLEAT_MUTATION("serve_after_one_start")) {
@@ -327,12 +344,19 @@ void Primary::AdvancePhase() {
 void Primary::StartServing() {
   CLEAT_CHECK(replica_.IsFollowing(epoch_));  // R4
   serving_ =
-      std::make_unique<ServingPrimary>(replica_, epoch_, group_, log_->last_seq, min_writer_epoch_);
-  if (witness_.report) serving_->DelayReads(*std::exchange(witness_.report, std::nullopt));
+      std::make_unique<ServingPrimary>(replica_, epoch_, group_, GetStartSeq(), min_writer_epoch_);
+  if (auto report = std::exchange(witness_.report, std::nullopt);
+      report && !report->sends_unanswered_writes) {
+    serving_->DelayReads(*std::move(report));
+  }
   recovery_turn_ = {};
   replica_.SetServedEpoch(epoch_);
   replica_.ResetSyncTimeouts();
   if (is_membership_stored_) SetPhase(PrimaryPhase::kServing);
+  for (HeldWrites::Entry& held : witness_.held_writes.TakeWrites()) {
+    held.reservation.reset();
+    serving_->Submit(std::move(held.submission), std::move(held.reply));
+  }
   for (HeldRequest& held : std::exchange(held_requests_, {})) {
     held.reservation.reset();
     held.request(*serving_);
@@ -398,9 +422,10 @@ Status Primary::PollRecovery(Instant now) {
   if (now - progress_time_ < timeout) return {};
   if (context_.is_disk_stalled) return {StatusCode::kUnavailable, "the local disk has stalled"};
   // M5. Another epoch would wait for the same member. The controller asks for a handover if the
-  // other member reaches it.
-  if (AwaitsSilentWitness(now)) {
+  // other member reaches it. A writer whose writes do not arrive may reach that member, though.
+  if (AwaitsSilentWitness(now) && !witness_.report) {
     held_requests_.clear();  // They occupy a budget of the whole shard.
+    witness_.held_writes.TakeWrites();
     progress_time_ = now;
     return {};
   }
@@ -444,7 +469,7 @@ Status Primary::CheckSendRate(Instant now) {
 }
 
 bool Primary::PollFollowers(Instant now) {
-  const Seq last_seq = serving_ ? serving_->GetLastSeq() : log_->last_seq;
+  const Seq last_seq = serving_ ? serving_->GetLastSeq() : GetStartSeq();
   const CheckpointLimits limits =
       serving_ ? serving_->UpdateCheckpointLimits() : CheckpointLimits();
   const Floor offer = UpdateFloorOffer(now);
@@ -504,12 +529,12 @@ FloorTerms Primary::MakeFloorTerms(const FollowerLink& link, Floor offer) const 
 
 void Primary::SendStart(const FollowerLink& link, FloorTerms terms, Instant now) {
   terms.complete_epoch = replica_.GetCompletePrefix().epoch;
-  SendNotification(
-      *link.GetChannel(Lane::kRepair), kStart,
-      {.body = {link.GetAddress(), replica_.GetId(), log_->merged_epoch, log_->checkpoint_seq,
-                log_->last_seq, group_.IsUrgent(link, now), log_->stable_epoch},
-       .payload = link.EncodeFloorTerms(terms),
-       .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(log_->records))});
+  SendNotification(*link.GetChannel(Lane::kRepair), kStart,
+                   {.body = {link.GetAddress(), replica_.GetId(), log_->merged_epoch,
+                             log_->checkpoint_seq, log_->last_seq, group_.IsUrgent(link, now),
+                             witness_.repeated_write_count, log_->stable_epoch},
+                    .payload = link.EncodeFloorTerms(terms),
+                    .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(log_->records))});
 }
 
 }  // namespace cleat

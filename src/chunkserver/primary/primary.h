@@ -33,6 +33,8 @@ class Primary {
   // Runs `request` once the primary serves. Destroys it instead if that will not happen, or if too
   // many requests are waiting.
   void HoldRequest(uint64_t payload_bytes, Request request);
+  // Likewise, for ServingPrimary::Submit.
+  void HoldWrite(Submission&& submission, ClientReply reply);
 
   // See Sequencer::MarkSnapshots.
   StableSnapshots MarkSnapshots(const SnapshotTable& target);
@@ -80,6 +82,8 @@ class Primary {
   Task<> HandOver();
   // Moves to the next phase if its condition holds.
   void AdvancePhase();
+  // Returns the last record that the local replica has started with.
+  Seq GetStartSeq() const { return log_->last_seq + witness_.repeated_write_count; }
   void StartServing();
   void SetPhase(PrimaryPhase phase);
   void SchedulePoll(Duration interval);

@@ -8,6 +8,7 @@
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "chunkserver/catch_up/record_fetcher.h"
+#include "chunkserver/primary/write_repetition.h"
 #include "replication/commit_tracker.h"
 
 namespace cleat {
@@ -114,7 +115,7 @@ const Member& FindAbsentMember(const SealRound& round, const Grant& grant) {
 }
 
 // Completes with the third reply, with a report of the writers whose records are all in the two
-// replies, or with the round's failure. A member that answers pings gets a moment first.
+// replies or held, or with the round's failure. A member that answers pings gets a moment first.
 Task<> WaitForWitness(const Replica& replica, const Grant& grant, SealRound& round,
                       WitnessExchange& witness) {
   ShardContext& context = replica.GetContext();
@@ -128,16 +129,21 @@ Task<> WaitForWitness(const Replica& replica, const Grant& grant, SealRound& rou
   // A copy is presumed to lack records: a report omits those that only a reader has seen.
   // The controller then answers only if `absent` is lost.
   const bool has_copy = std::ranges::count(round.replies, LogTrust::kCopied, &SealReply::trust) > 0;
-  for (bool lacks_records = has_copy; IsWitnessAwaited(round, grant);) {
+  for (bool lacks_records = has_copy || witness.lacks_records; IsWitnessAwaited(round, grant);) {
     if (witness.report) {
       const MergedLog log = MergeReplies(round.replies, replica.GetSealedEpoch());
-      if (HasAcknowledgedRecords(log, witness.report->acknowledged)) {
+      const WitnessReport& report = *witness.report;
+      if (witness.lacks_records || !HasAcknowledgedRecords(log, report.acknowledged)) {
+        CLEAT_COVER("merge_lacked_acknowledged_record");
+        lacks_records = true;
+        witness.report.reset();
+      } else if (!report.sends_unanswered_writes ||
+                 witness.held_writes.HasUnansweredWrites(report)) {
         CLEAT_COVER("merge_witnessed_by_writer");
+        if (report.sends_unanswered_writes)
+          witness.repeated_writes = witness.held_writes.ListUnansweredWrites(report);
         co_return set_request(std::nullopt);
       }
-      CLEAT_COVER("merge_lacked_acknowledged_record");
-      lacks_records = true;
-      witness.report.reset();
     }
     set_request(WitnessRequest{absent.replica_id, lacks_records});
     co_await round.changed.Wait();
@@ -461,6 +467,8 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
       co_return co_await AdoptImage(replica, std::move(log), sync);
     }
   }
+  WriteRepetition repetition(replica, sync, witness, grant.min_writer_epoch);
+  repetition.SkipUnwitnessedSeqs(log);
   const bool may_decline = grant.required_seals.empty();
   if (may_decline && replica.GetDeclinedGrantCount() == 0 && NeedsCopy(replica, log)) {
     CLEAT_COVER("lagging_replica_declined_grant");
@@ -483,7 +491,7 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
       may_decline ? StartDeclineTimer(replica, replies, log) : std::nullopt;
   Clock& clock = replica.GetContext().runtime.clock;
   while (true) {
-    const Task<Status> start = sync.StartEpoch(log, {});
+    const Task<Status> start = repetition.StartEpoch(log);
     if (decline_timer && co_await WaitForTimer(clock, *decline_timer, start) &&
         (NeedsCopy(replica, log) || HasAbsentRecords(replica, log))) {
       CLEAT_COVER("fetching_replica_declined_grant");
@@ -491,6 +499,10 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
       co_return Status(StatusCode::kUnavailable, "another member lacks fewer records");
     }
     const Status status = co_await start;
+    if (witness.lacks_records && witness.report) {
+      witness.report.reset();
+      co_return co_await RecoverLog(replica, epoch, std::move(grant), sync, witness);
+    }
     if (status.ok()) {
       // Followers have no other source, and the local checkpoint may be below the merged one.
       log.records = UniteRuns(

@@ -2,6 +2,7 @@
 
 #include "base/synchronization.h"
 #include "chunkserver/catch_up/log_sync.h"
+#include "chunkserver/primary/held_writes.h"
 
 namespace cleat {
 
@@ -9,7 +10,11 @@ namespace cleat {
 struct WitnessExchange {
   std::optional<WitnessRequest> request;  // Set while the merge waits.
   std::optional<WitnessReport> report;    // Kept after the wait if the merge has relied on it.
-  Condition changed;                      // A report or a seal reply has arrived.
+  Condition changed;                      // A report, a write or a seal reply has arrived.
+  HeldWrites held_writes;
+  std::vector<RepeatedWrite> repeated_writes;  // The unanswered writes of `report`, after the wait.
+  uint64_t repeated_write_count = 0;           // The records of those that follow the merged log.
+  bool lacks_records = false;  // Two members have lost a committed record, whatever a report says.
 };
 
 // The new primary's own part of a primary change: seals the members of `grant` (R1), merges their

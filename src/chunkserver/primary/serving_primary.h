@@ -21,8 +21,8 @@ class ServingPrimary final : private Sequencer::Host {
                  WriterEpoch min_writer_epoch);
 
   // M5. A rollback may have removed writes that a reader has seen and that their writer has no
-  // answer for. So a read of those in `report` waits until the writer has repeated them, or for
-  // kQueuedCallTimeout.
+  // answer for. A writer of release 0.3.0 repeats them only after the merge. So a read of those in
+  // `report` waits until it has, or for kQueuedCallTimeout.
   void DelayReads(WitnessReport report) { witness_report_ = std::move(report); }
 
   // Replaces `submission.on_done`.

@@ -268,33 +268,42 @@ class Shard final : public ShardControl {
     BucketCounts& latency = header.GetPayloadBytes() > kMaxSmallPayloadBytes
                                 ? context_.metrics.bulk_write_latency
                                 : context_.metrics.small_write_latency;
-    RunOnPrimary(header.chunk, {}, header.GetPayloadBytes(),
-                 {std::move(responder), context_, &latency},
-                 [this, submission = *std::move(decoded)](ServingPrimary& primary,
-                                                          ClientReply reply) mutable {
-                   if (submission.record.payload.size() > kMaxSmallPayloadBytes &&
-                       primary.HasStaleSnapshotId(submission.record.header)) {
-                     CLEAT_COVER("refused_payload_kept");
-                     refused_payloads_.AddPayload(submission.record);
-                   }
-                   primary.Submit(std::move(submission), std::move(reply));
-                 });
+    ClientReply reply(std::move(responder), context_, &latency);
+    Primary* primary = FindPrimary(header.chunk, {}, reply);
+    if (primary == nullptr) return;
+    ServingPrimary* serving = primary->AcceptRequest(header.GetPayloadBytes(), reply);
+    if (serving == nullptr) return primary->HoldWrite(*std::move(decoded), std::move(reply));
+    if (header.GetPayloadBytes() > kMaxSmallPayloadBytes && serving->HasStaleSnapshotId(header)) {
+      CLEAT_COVER("refused_payload_kept");
+      refused_payloads_.AddPayload(decoded->record);
+    }
+    serving->Submit(*std::move(decoded), std::move(reply));
+  }
+
+  // Returns null once it has answered `reply`.
+  Primary* FindPrimary(ChunkId id, Status validity, ClientReply& reply) {
+    if (validity.ok()) validity = CheckVolumeAccess(reply.GetChannel().GetPeer(), id.volume);
+    if (!validity.ok()) {
+      reply.SendStatus(validity);
+      return nullptr;
+    }
+    const Chunk* chunk = chunks_.FindChunk(id);
+    Primary* primary = chunk != nullptr ? chunk->GetPrimary() : nullptr;
+    if (chunk != nullptr) chunk->GetClients().AddChannel(reply.ShareChannel());
+    if (primary == nullptr) {
+      reply.SendStatus(
+          Status(chunks_.IsAboutToServe(id) ? StatusCode::kUnavailable : StatusCode::kNotPrimary));
+    }
+    return primary;
   }
 
   // Calls `handler(ServingPrimary&, ClientReply)`, now or when recovery has finished.
   template <typename Handler>
   void RunOnPrimary(ChunkId id, Status validity, uint64_t payload_bytes, ClientReply reply,
                     Handler handler) {
-    if (validity.ok()) validity = CheckVolumeAccess(reply.GetChannel().GetPeer(), id.volume);
-    const Chunk* chunk = chunks_.FindChunk(id);
-    Primary* primary = chunk != nullptr ? chunk->GetPrimary() : nullptr;
-    if (validity.ok() && chunk != nullptr) chunk->GetClients().AddChannel(reply.ShareChannel());
-    if (!validity.ok()) {
-      reply.SendStatus(validity);
-    } else if (primary == nullptr) {
-      reply.SendStatus(
-          Status(chunks_.IsAboutToServe(id) ? StatusCode::kUnavailable : StatusCode::kNotPrimary));
-    } else if (ServingPrimary* serving = primary->AcceptRequest(payload_bytes, reply)) {
+    Primary* primary = FindPrimary(id, std::move(validity), reply);
+    if (primary == nullptr) return;
+    if (ServingPrimary* serving = primary->AcceptRequest(payload_bytes, reply)) {
       handler(*serving, std::move(reply));
     } else {
       primary->HoldRequest(

@@ -20,8 +20,8 @@ constexpr Duration kProbeInterval = 250ms;
 constexpr Duration kAnswerLifetime = 3 * kProbeInterval;
 
 // Each controller answers these for itself.
-constexpr std::array<uint16_t, 3> kLocalMethodIds = {kGetLeaderAccess.id, kGetRevocations.id,
-                                                     kGetControllerState.id};
+constexpr std::array<uint16_t, 4> kLocalMethodIds = {kGetLeaderAccess.id, kGetRevocations.id,
+                                                     kGetControllerState.id, kListKeptSummaries.id};
 
 Packet<proto::RelayedMessage> MakePacket(uint64_t connection_id, Buffer header) {
   Packet<proto::RelayedMessage> packet{.payload = std::move(header)};

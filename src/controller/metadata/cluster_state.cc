@@ -166,7 +166,8 @@ NodeState& ClusterState::ApplyNode(proto::NodeRecord record, Revision revision) 
   }
   absl::erase_if(unlisted_node_names,
                  [&](const std::string& name) { return ComputeNodeId(name) == node.id; });
-  if (record.disk_id() != node.record.disk_id() || node.positions.empty()) {
+  if (record.disk_id() != node.record.disk_id() ||
+      record.boot_count() != node.record.boot_count() || node.positions.empty()) {
     node.positions = {record.positions().begin(), record.positions().end()};
   }
   if (record.boot_count() != node.record.boot_count()) {

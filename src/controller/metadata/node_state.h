@@ -121,6 +121,10 @@ struct NodeState {
   std::string erasure_obstacle;                   // Why it does not get that permission.
   Instant directory_refused_at = Instant::min();  // See IsOwnDirectory.
   Instant disk_reset_at = Instant::min();         // When its directory was told to take a new ID.
+  // Until the next registration: the process that was told so, and the last other one that has
+  // asked to register, with the boot count that shows it to be alive.
+  uint64_t reset_process_token = 0;
+  std::pair<uint64_t, uint64_t> challenged_boot;
   // Replicas from before a restore that a chunk's members have explained, which later members may
   // not, and those that a forced recovery has surveyed and not chosen.
   absl::btree_set<ReplicaId> superseded_replicas;

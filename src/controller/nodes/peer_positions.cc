@@ -38,6 +38,10 @@ Task<std::vector<uint64_t>> QueryPeerPositions(LeaderContext& context, const Nod
     const auto response = co_await query;
     if (!response.ok()) continue;
     peer->session.answered_at = context.Now();
+    // The disk's last registration has superseded the positions of its earlier processes.
+    const uint64_t boot_count = response->body.boot_count();
+    if (disk == node.GetDisk() && boot_count != 0 && boot_count < node.record.boot_count())
+      continue;
     if (positions.empty()) positions.resize(response->body.positions_size());
     RaisePositions(positions, response->body.positions());
   }

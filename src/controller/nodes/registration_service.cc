@@ -181,6 +181,14 @@ Task<Status> InspectEarlierProcess(LeaderContext& context, NodeState& node) {
   co_return status;
 }
 
+// A late request from before the disk's reset would end the reservation of its boot count.
+bool MayBeDeadProcess(const NodeState& node, const proto::RegisterRequest& request) {
+  const proto::DiskIdentity& identity = request.identity();
+  return node.reset_process_token != 0 && node.reset_process_token != request.process_token() &&
+         identity.disk_id() == node.record.disk_id() && request.can_raise_boot_count() &&
+         node.challenged_boot != std::pair(request.process_token(), identity.boot_count());
+}
+
 // Returns a response without boot counts if the disk is admitted as it is.
 Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, RestoreVerifier& verifier,
                                           NodeState* node, const proto::RegisterRequest& request,
@@ -208,6 +216,8 @@ Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, RestoreV
   }
   if (node != nullptr) node->directory_refused_at = Instant::min();
   if (request.is_damaged()) {
+    // It sends no heartbeat, and may be the only witness of a forced recovery or a deletion.
+    verifier.AddSummary(request.cluster_summary(), identity.replacement_version());
     if (node != nullptr) {
       node->has_damaged_store = true;
       node->damaged_store_reported_at = context.Now();
@@ -220,11 +230,13 @@ Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, RestoreV
   if (request.is_damaged() || !IsDiskCurrent(context.state, *node, request, peer_positions)) {
     CLEAT_COVER("disk_reset");
     node->disk_reset_at = context.Now();
+    node->reset_process_token = request.process_token();
     spdlog::warn(
         "the disk of node {} is empty, rolled back or damaged: its replicas will be rebuilt",
         identity.node_name());
     response.set_reset_boot_count(std::max(boot_count, identity.boot_count()) + 1);
-    if (is_own_directory) response.set_reserved_boot_count(boot_count + 1);
+    // It exceeds that of a late request of an earlier process, if the identity file is current.
+    if (is_own_directory) response.set_reserved_boot_count(response.reset_boot_count());
   } else if (identity.boot_count() <= boot_count) {
     // A boot count identifies one process of the node, whichever disk it uses.
     if (!request.can_raise_boot_count()) {
@@ -237,6 +249,9 @@ Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, RestoreV
     spdlog::info("node {} is back on its former disk {:016x}", identity.node_name(),
                  identity.disk_id());
     response.set_next_boot_count(boot_count + 1);
+  } else if (MayBeDeadProcess(*node, request)) {
+    node->challenged_boot = {request.process_token(), identity.boot_count() + 1};
+    response.set_next_boot_count(identity.boot_count() + 1);
   }
   return response;
 }
@@ -322,6 +337,7 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
   co_await context.writer.WriteNode(MakeRecord(context.state, node, request));
   node = context.state.FindNode(id);
   node->has_damaged_store = false;
+  node->reset_process_token = 0;
   node->registered_at = context.Now();
   if (!node->is_up) node->liveness_changed_at = node->registered_at;
   spdlog::info("node {} registered at {} with boot count {}", node->record.name(),

@@ -105,6 +105,7 @@ void CreateChunk(LeaderContext& context, ChunkState& chunk, const Copyset& copys
       chunk.record.is_unverified ? volume.writer_epoch() : GetWriterEpochOfNewChunks(volume);
   for (size_t index = 0; index < kReplicaCount; ++index) {
     record.replicas[index] = MakeReplica(context, *copyset[index]);
+    if (IsDeclaredLost(*copyset[index])) record.replicas[index].disk = {};
   }
   const uint8_t primary_index = SelectFirstPrimary(context.state, chunk, copyset);
   SetGrant(context, record, primary_index, *copyset[primary_index]);

@@ -141,6 +141,18 @@ std::optional<Copyset> SelectExistingCopyset(const ClusterState& state, const Ch
   return best;
 }
 
+// The removal of a node with replicas cannot end while no other node is on its rack. One that is
+// declared lost becomes a member without a disk.
+bool CanBeDegradedMember(const ClusterState& state, const NodeState& node,
+                         const ChunkState& chunk) {
+  if (node.IsRemoved() || (node.IsBeingRemoved() && node.chunks.empty())) return false;
+  if (IsDeclaredLost(node)) return true;
+  return !node.session.stats.was_removed() && node.record.boot_count() != 0 && !node.IsFull() &&
+         !node.HasFailedDisk() && !node.has_damaged_store &&
+         node.usage.replica_count < GetMaxReplicaCount(node) &&
+         CanPlaceReplica(state, node, chunk) && (node.is_up || state.IsReconciled(node));
+}
+
 // The nodes that already form a copyset with `first` and `second`.
 absl::InlinedVector<NodeId, 8> FindThirdNodes(const NodeState& first, const NodeState& second) {
   absl::InlinedVector<NodeId, 8> nodes;
@@ -245,8 +257,8 @@ std::optional<Copyset> SelectCopyset(const ClusterState& state, const ChunkState
 
 std::optional<Copyset> SelectDegradedCopyset(const ClusterState& state, const ChunkState& chunk) {
   const auto get_rank = [](const NodeState& node) {
-    return std::tuple(!node.HasRunningShards(), GetFaultRank(node), !AcceptsReplicas(node),
-                      GetFillRatio(node, kEmptyReplicaWeight));
+    return std::tuple(!node.HasRunningShards(), node.IsBeingRemoved(), GetFaultRank(node),
+                      !AcceptsReplicas(node), GetFillRatio(node, kEmptyReplicaWeight));
   };
   Copyset copyset{};
   for (size_t index = 0; index < kReplicaCount; ++index) {
@@ -254,10 +266,7 @@ std::optional<Copyset> SelectDegradedCopyset(const ClusterState& state, const Ch
       const auto shares_rack = [node](const NodeState* member) {
         return member->rack_index == node->rack_index;
       };
-      if (node->IsBeingRemoved() || node->IsRemoved() || node->session.stats.was_removed() ||
-          node->record.boot_count() == 0 || node->IsFull() || node->HasFailedDisk() ||
-          node->has_damaged_store || node->usage.replica_count >= GetMaxReplicaCount(*node) ||
-          !CanPlaceReplica(state, *node, chunk) || (!node->is_up && !state.IsReconciled(*node)) ||
+      if (!CanBeDegradedMember(state, *node, chunk) ||
           std::ranges::any_of(std::span(copyset).first(index), shares_rack)) {
         continue;
       }

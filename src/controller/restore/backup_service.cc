@@ -105,14 +105,28 @@ proto::ClusterRecord ConvertCluster(proto::ClusterRecord cluster, uint64_t resto
   return cluster;
 }
 
-// Keeps the summary of a forced recovery that the backup may lack.
-void AdoptRecoverySummary(const std::string& bytes, uint64_t backup_version,
-                          proto::ClusterRecord& cluster) {
-  proto::ClusterSummary summary;
-  if (bytes.size() <= kMaxTransactionBytes / 4 && summary.ParseFromString(bytes) &&
-      summary.cluster_id() == cluster.cluster_id() &&
-      std::max(summary.version(), summary.forced_recovery_version()) > backup_version) {
-    cluster.set_recovery_summary(bytes);
+// Keeps the summaries that may have a forced recovery or a deletion that the backup lacks.
+void AdoptRecoverySummaries(const proto::RestoreRequest& request, uint64_t backup_version,
+                            RestorePhase phase, proto::ClusterRecord& cluster) {
+  std::vector<std::string> candidates(request.recovery_summaries().begin(),
+                                      request.recovery_summaries().end());
+  std::erase_if(candidates, [&](const std::string& bytes) {
+    proto::ClusterSummary summary;
+    return !summary.ParseFromString(bytes) || summary.cluster_id() != cluster.cluster_id() ||
+           std::max(summary.version(), summary.forced_recovery_version()) <= backup_version;
+  });
+  auto& adopted = *cluster.mutable_recovery_summaries();
+  if (phase != RestorePhase::kComplete)
+    candidates.insert(candidates.end(), adopted.begin(), adopted.end());
+  adopted.Clear();
+  size_t total_bytes = 0;
+  for (std::string& bytes : candidates) {
+    if (total_bytes + bytes.size() > kMaxTransactionBytes / 3 ||
+        std::ranges::count(adopted, bytes) > 0) {
+      continue;
+    }
+    total_bytes += bytes.size();
+    adopted.Add(std::move(bytes));
   }
 }
 
@@ -335,7 +349,7 @@ Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries,
   while (!transactions.IsIdle()) co_await transactions.WaitForCommit();
   proto::ClusterRecord cluster =
       ConvertCluster(backup.cluster.record, restore_version, request.request_token());
-  AdoptRecoverySummary(request.recovery_summary(), backup_version, cluster);
+  AdoptRecoverySummaries(request, backup_version, phase, cluster);
   // A backup from during a verification knows no more of the disks than the one before it.
   if (phase != RestorePhase::kVerifying) cluster.set_backup_version(backup_version);
   if (marker.cluster_id() == cluster.cluster_id()) {

@@ -297,6 +297,16 @@ Task<Status> SaveSummaryOnNodes(LeaderContext& context, SummaryPublisher& summar
   co_return Status();
 }
 
+// X9. Only the two sources of a merge can tell which snapshots are intact.
+Status CheckMergeSourcesAreRunning(const ChunkState& chunk, uint8_t lost_index) {
+  for (uint8_t index = 0; index < kReplicaCount; ++index) {
+    if (index == lost_index || chunk.nodes[index]->HasRunningShards()) continue;
+    return {StatusCode::kConflict, "start node {}, which has one of the last replicas of chunk {}",
+            chunk.nodes[index]->record.name(), chunk.record.chunk.index};
+  }
+  return {};
+}
+
 // With no `chunk_indexes`, only lists the chunks. If it sets `record` or `unsaved_sources` of
 // `required`, it has changed nothing: the caller must store those first.
 Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreVerifier& verifier,
@@ -328,6 +338,12 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
   for (ChunkState& chunk : volume.chunks) {
     if (!IsRecoverable(verifier, chunk)) continue;
     if (const auto lost = FindMemberToAbandon(chunk); lost && !FindSoleSurvivor(chunk)) {
+      if (const Status status = CheckMergeSourcesAreRunning(chunk, *lost);
+          !status.ok() && MayHaveSnapshots(context.state, volume)) {
+        if (accepted.contains(chunk.record.chunk.index)) return status;
+        plan.add_deferrals(std::string(status.message()));
+        continue;
+      }
       const auto& entry = *plan.add_chunks() = PlanMergeWithout(chunk, *lost, retaining_nodes);
       CLEAT_RETURN_IF_ERROR(limit_snapshots(
           chunk, std::array{chunk.record.replicas[(*lost + 1) % kReplicaCount].id,
@@ -374,6 +390,9 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
     CLEAT_ASSIGN_OR_RETURN(const Copyset copyset, CheckRecovery(context, chunk, source));
     recoveries.emplace(entry.index(), Recovery{&chunk, source, copyset});
   }
+  if (plan.chunks().empty() && !plan.deferrals().empty()) {
+    return Status(StatusCode::kConflict, "{}", plan.deferrals(0));
+  }
   auto record =
       PlanSnapshotLoss(context.state, volume, intact_snapshot_id, survey.GetSnapshots(), plan);
   if (recoveries.empty()) return plan;
@@ -394,7 +413,7 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
   return plan;
 }
 
-// An administrator's file outlives a deliberate rollback of the cluster, so it deletes no volume.
+// The administrator keeps the deletions apart (kGetDeletionSummary).
 std::string EncodeRecoverySummary(ClusterState& state) {
   proto::ClusterSummary summary;
   CLEAT_CHECK(summary.ParseFromString(EncodeSummary(state)));

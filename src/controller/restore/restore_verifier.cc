@@ -73,12 +73,18 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
                  volume.has_stored_size_bytes() ? volume.stored_size_bytes() : volume.size_bytes());
   }
   // A disk that was first used after another restore of this backup may be from a rehearsal in a
-  // separate cluster. It can make chunks wait and volumes grow, but takes nothing away.
+  // separate cluster. It can make chunks wait and volumes grow, but takes nothing away until an
+  // older disk or a controller has confirmed that restore.
   const auto is_rehearsal = [&](uint64_t other_restore_version) {
     return state.cluster.record.backup_version() < other_restore_version &&
-           other_restore_version < restore_version && other_restore_version <= disk_version;
+           other_restore_version < restore_version && other_restore_version <= disk_version &&
+           !confirmed_restore_versions_.contains(other_restore_version);
   };
-  if (std::ranges::any_of(summary.restore_versions(), is_rehearsal)) return Tick();
+  if (std::ranges::any_of(summary.restore_versions(), is_rehearsal)) {
+    if (is_from_before_restore)
+      unconfirmed_summaries_.try_emplace(std::string(bytes), disk_version);
+    return Tick();
+  }
   summary_digests_.insert(ComputeSummaryDigest(bytes));
   const auto add_boots = [&](const auto& boots) {
     for (const proto::NodeBoot& boot : boots) {
@@ -101,7 +107,19 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
     state.reported_lost_snapshot_ids[{volume.volume_id()}].AddSet(
         IdSet(volume.lost_snapshot_ids()));
   }
+  // A later summary also has the versions that rehearsals have reported.
+  if (is_from_before_restore) ConfirmRestores(summary);
   Tick();
+}
+
+void RestoreVerifier::ConfirmRestores(const proto::ClusterSummary& summary) {
+  const size_t confirmed_count = confirmed_restore_versions_.size();
+  confirmed_restore_versions_.insert(summary.restore_versions().begin(),
+                                     summary.restore_versions().end());
+  if (confirmed_restore_versions_.size() == confirmed_count) return;
+  for (const auto& [bytes, disk_version] : std::exchange(unconfirmed_summaries_, {})) {
+    AddSummary(bytes, disk_version);
+  }
 }
 
 bool RestoreVerifier::HasRejoinedSinceBackup(const NodeState& node) const {

@@ -5,6 +5,7 @@
 #include "controller/leader_context.h"
 #include "controller/restore/reported_history.h"
 #include "controller/restore/restored_volumes.h"
+#include "rpc/cluster_summary.pb.h"
 
 namespace cleat {
 
@@ -66,6 +67,8 @@ class RestoreVerifier {
   enum class ReplicaReport : uint8_t { kAwaited, kAbsent, kNeverCreated, kHeld };
   enum class Verdict : uint8_t { kAwaitsNodes, kLacksReplicas, kFinal };
 
+  // Adds the summaries that depend on the restores that `summary` has seen.
+  void ConfirmRestores(const proto::ClusterSummary& summary);
   // `record` is empty if the node has none.
   void AddEvidence(ChunkId chunk, const ChunkRecord& record);
   const ChunkState* FindUnverified(ChunkId id) const;
@@ -88,6 +91,8 @@ class RestoreVerifier {
   absl::btree_set<uint64_t> summary_digests_;                     // Of those that have been added.
   absl::btree_set<NodeId> named_nodes_;                           // In any reported record.
   absl::btree_set<std::pair<NodeId, uint64_t>> undone_removals_;  // With their tokens.
+  absl::btree_set<uint64_t> confirmed_restore_versions_;          // They were no rehearsals.
+  absl::btree_map<std::string, uint64_t> unconfirmed_summaries_;  // With their disks' versions.
   // Those of the first `examined_node_count_` nodes that may still report further replicas, so that
   // the verification of a chunk does not scan all nodes.
   std::vector<NodeId> pending_nodes_;

@@ -35,6 +35,24 @@ SummaryKeeper::SummaryKeeper(SummaryStorage storage) : storage_(std::move(storag
   while (earlier_.size() > kMaxEarlierSummaries) earlier_.pop_front();
 }
 
+proto::SummaryList SummaryKeeper::ListReducedSummaries() const {
+  proto::SummaryList list;
+  const auto add_summary = [&](const std::string& bytes) {
+    proto::ClusterSummary summary;
+    if (bytes.empty() || !summary.ParseFromString(bytes)) return;
+    proto::ClusterSummary reduced = ExtractDeletions(summary);
+    *reduced.mutable_node_names() = summary.node_names();
+    reduced.set_forced_recovery_version(summary.forced_recovery_version());
+    for (const proto::VolumeSize& volume : summary.volumes()) {
+      if (!volume.lost_snapshot_ids().empty()) *reduced.add_volumes() = volume;
+    }
+    list.add_summaries(reduced.SerializeAsString());
+  };
+  std::ranges::for_each(earlier_, add_summary);
+  add_summary(current_);
+  return list;
+}
+
 void SummaryKeeper::AddEarlierSummary(ClusterState& state) {
   if (!state.GetNodes().empty()) AddEarlierSummary(EncodeSummary(state));
 }

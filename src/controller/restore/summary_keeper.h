@@ -6,6 +6,7 @@
 #include "controller/controller_options.h"
 #include "controller/metadata/cluster_state.h"
 #include "controller/metadata/metadata_cache.h"
+#include "rpc/cluster_summary.pb.h"
 
 namespace cleat {
 
@@ -17,6 +18,8 @@ class SummaryKeeper {
 
   // Of metadata that was discarded, by this process or at the end of an earlier one.
   const std::deque<std::string>& GetEarlierSummaries() const { return earlier_; }
+  // Those and the current one, with only the nodes, the deletions and the forced recoveries.
+  proto::SummaryList ListReducedSummaries() const;
   // These ignore metadata without nodes.
   void AddEarlierSummary(ClusterState& state);
   void SetCurrentSummary(ClusterState& state) { SetCurrentSummary(state, {}); }

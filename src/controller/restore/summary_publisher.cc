@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "rpc/cluster_summary.pb.h"
 #include "rpc/summary_digest.h"
 
 namespace cleat {
@@ -102,6 +101,21 @@ std::string EncodeSummary(ClusterState& state, bool has_positions) {
     *volume.mutable_lost_snapshot_ids() = ListLostSnapshots(state, id).Encode();
   }
   return summary.SerializeAsString();
+}
+
+proto::ClusterSummary ExtractDeletions(const proto::ClusterSummary& summary) {
+  proto::ClusterSummary deletions;
+  deletions.set_cluster_id(summary.cluster_id());
+  deletions.set_version(summary.version());
+  *deletions.mutable_restore_versions() = summary.restore_versions();
+  *deletions.mutable_skipped_versions() = summary.skipped_versions();
+  deletions.set_next_volume_id(summary.next_volume_id());
+  IdSet undeleted_ids(summary.unknown_volume_ids());
+  for (const proto::VolumeSize& volume : summary.volumes()) {
+    undeleted_ids.AddRange(volume.volume_id(), volume.volume_id() + 1);
+  }
+  *deletions.mutable_unknown_volume_ids() = undeleted_ids.Encode();
+  return deletions;
 }
 
 void SummaryPublisher::AddToResponse(const NodeState& node, Instant now,

@@ -4,12 +4,16 @@
 #include <string>
 
 #include "controller/metadata/cluster_state.h"
+#include "rpc/cluster_summary.pb.h"
 
 namespace cleat {
 
 // Returns the proto::ClusterSummary of `state`. It includes what nodes have reported and the
 // metadata does not reflect yet, so it can replace their summaries.
 std::string EncodeSummary(ClusterState& state, bool has_positions = true);
+
+// Returns `summary` with only the IDs of the deleted volumes, and what identifies its history.
+proto::ClusterSummary ExtractDeletions(const proto::ClusterSummary& summary);
 
 // Sends the summary to every node whenever it changes. Not thread-safe.
 class SummaryPublisher {

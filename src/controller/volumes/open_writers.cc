@@ -1,7 +1,6 @@
 #include "controller/volumes/open_writers.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "controller/volumes/volume_users.h"
 
@@ -76,8 +75,12 @@ bool RemoveClosedWriter(proto::VolumeRecord& volume, const proto::ReportUseReque
   // Its fences follow the records of its predecessors, so its report replaces theirs.
   if (report.has_fenced()) {
     volume.set_closed_writer_epoch(std::max(volume.closed_writer_epoch(), closed->writer_epoch()));
-    volume.set_has_all_acknowledgments(!report.witness_reports().empty() &&
-                                       !report.has_unidentified_acknowledgments());
+    volume.set_has_all_acknowledgments(
+        !report.witness_reports().empty() &&
+        (!report.has_unidentified_acknowledgments() || !report.unanswered_chunk_indexes().empty()));
+    volume.clear_unanswered_chunk_indexes();
+    if (report.has_unidentified_acknowledgments())
+      *volume.mutable_unanswered_chunk_indexes() = report.unanswered_chunk_indexes();
   }
   *volume.mutable_open_writers() = std::move(remaining);
   return true;
@@ -137,11 +140,10 @@ Result<bool> CompleteOpen(proto::VolumeRecord& volume, uint64_t handle_id,
   return was_opening;
 }
 
-void RemoveOpeningWriters(proto::VolumeRecord& volume) {
+void RemoveOpeningWriter(proto::VolumeRecord& volume, uint64_t handle_id) {
   WriterList& writers = *volume.mutable_open_writers();
-  writers.erase(
-      std::remove_if(writers.begin(), writers.end(), std::mem_fn(&proto::OpenWriter::is_opening)),
-      writers.end());
+  const auto entry = FindEntry(writers, handle_id);
+  if (entry != writers.end() && entry->is_opening()) writers.erase(entry);
 }
 
 bool UpdateOpenWriters(proto::VolumeRecord& volume, const proto::ReportUseRequest& report,

@@ -25,8 +25,8 @@ void AddOpenWriter(proto::VolumeRecord& volume, const proto::VolumeUser& user,
 // which restarts the open, if its entry was removed. A `writer_epoch` of zero matches any.
 Result<bool> CompleteOpen(proto::VolumeRecord& volume, uint64_t handle_id,
                           WriterEpoch writer_epoch);
-// Their opens can then not complete, so no merge needs them as witnesses.
-void RemoveOpeningWriters(proto::VolumeRecord& volume);
+// Its open can then not complete, so no merge needs it as a witness.
+void RemoveOpeningWriter(proto::VolumeRecord& volume, uint64_t handle_id);
 // Removes a writer that has closed, and those that it has fenced. Adds one that opened before the
 // record was upgraded or restored. Returns whether `volume` has changed.
 bool UpdateOpenWriters(proto::VolumeRecord& volume, const proto::ReportUseRequest& report,

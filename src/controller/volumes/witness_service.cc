@@ -18,6 +18,9 @@ constexpr int kMaxAcknowledgmentGaps = 1024;
 constexpr Duration kOpeningWriterTimeout = 500ms;
 // A report has at most one run, and one unanswered write, for each request in flight.
 constexpr size_t kMaxReportEntryCount = 2 * kMaxRequestSpan;
+// Each of these bounds the no-ops that a merge logs for records that no witness knows.
+constexpr uint64_t kMaxUnwitnessedFences = 1024;
+constexpr uint64_t kMaxUnwitnessedMarkers = 64;
 // For the reports in one heartbeat response. Further ones follow in the next.
 constexpr size_t kMaxReportBytesPerVolume = kMiB;
 constexpr size_t kMaxReportBytesPerResponse = 8 * kMiB;
@@ -73,7 +76,7 @@ struct WriterEvidence {
   proto::WitnessReport last_report;  // Of the latest writer whose fence was acknowledged.
   LogRuns acknowledged;
   bool is_complete = true;  // Apart from the writers whose opens have not completed.
-  bool awaits_opening_writer = false;
+  std::vector<uint64_t> silent_opener_ids;  // The handles of those that are awaited.
 };
 
 WriterEvidence CollectEvidence(const ClusterState& state, const ChunkState& chunk,
@@ -101,12 +104,16 @@ WriterEvidence CollectEvidence(const ClusterState& state, const ChunkState& chun
   }
   WriterEvidence evidence{
       .acknowledged = GetFinalAcknowledgments(volume, static_cast<int>(id.index)),
-      .is_complete = last != nullptr || volume.has_all_acknowledgments()};
+      .is_complete = last != nullptr ||
+                     (volume.has_all_acknowledgments() &&
+                      std::ranges::count(volume.unanswered_chunk_indexes(), id.index) == 0)};
   for (const proto::OpenWriter* writer : writers) {
     if (last != nullptr && IsPredecessor(volume, *writer, *last)) continue;
     const WitnessWait::WriterReport* entry = find_report(*writer);
     if (entry == nullptr || entry->report.epoch() != chunk.record.epoch) {
-      evidence.awaits_opening_writer |= writer->is_opening();
+      // Until its open completes, `last` has no record but the fence that it has reported.
+      if (writer->is_opening() && writer != last)
+        evidence.silent_opener_ids.push_back(writer->handle_id());
       evidence.is_complete &= writer->is_opening();
     }
     if (entry == nullptr) continue;
@@ -121,7 +128,9 @@ WriterEvidence CollectEvidence(const ClusterState& state, const ChunkState& chun
 }
 
 // Such a writer has written nothing, but the merge may lack its fence. So its open must fail.
-void AbortIncompleteOpens(LeaderContext& context, ChunkState& chunk) {
+// One that has reported stays, since it may be the only witness of a dead predecessor.
+void AbortIncompleteOpens(LeaderContext& context, ChunkState& chunk,
+                          std::span<const uint64_t> handle_ids) {
   std::optional<Instant>& wait_time = chunk.witness_wait->opening_writer_wait_time;
   if (!wait_time) wait_time = context.Now();
   const VolumeState& volume = *context.state.FindVolume(chunk.record.chunk.volume);
@@ -131,7 +140,7 @@ void AbortIncompleteOpens(LeaderContext& context, ChunkState& chunk) {
   }
   CLEAT_COVER("incomplete_open_aborted");
   proto::VolumeRecord record = volume.record;
-  RemoveOpeningWriters(record);
+  for (const uint64_t handle_id : handle_ids) RemoveOpeningWriter(record, handle_id);
   std::ignore = context.writer.WriteVolume(std::move(record));
 }
 
@@ -146,6 +155,14 @@ bool IsLossAccepted(const ChunkState& chunk, uint8_t lost_index) {
          (IsDeclaredLost(node) || disk != node.GetDisk());
 }
 
+// Each writer epoch after `witness_epoch` may have a fence, and an unfinished round has markers.
+uint32_t CountUnwitnessedRecords(const proto::VolumeRecord& volume, WriterEpoch witness_epoch) {
+  const WriterEpoch last_epoch = std::max(witness_epoch, volume.closed_writer_epoch());
+  const uint64_t fence_count = volume.writer_epoch() - std::min(volume.writer_epoch(), last_epoch);
+  return static_cast<uint32_t>(std::min(fence_count, kMaxUnwitnessedFences) +
+                               (volume.needs_snapshot_markers() ? kMaxUnwitnessedMarkers : 0));
+}
+
 // Returns nothing while the report of a writer, or the command of an operator, is awaited.
 std::optional<proto::WitnessReport> CombineReports(LeaderContext& context, ChunkState& chunk) {
   WitnessWait& wait = *chunk.witness_wait;
@@ -155,14 +172,14 @@ std::optional<proto::WitnessReport> CombineReports(LeaderContext& context, Chunk
   WriterEvidence evidence = CollectEvidence(context.state, chunk, is_member_lost);
   wait.has_timed_out = is_member_lost && !evidence.is_complete &&
                        context.Now() >= wait.started_at + kWriterReportTimeout;
-  if (evidence.is_complete && evidence.awaits_opening_writer) {
-    AbortIncompleteOpens(context, chunk);
+  if (evidence.is_complete && !evidence.silent_opener_ids.empty()) {
+    AbortIncompleteOpens(context, chunk, evidence.silent_opener_ids);
     return std::nullopt;
   }
   wait.opening_writer_wait_time.reset();
-  LogRuns acknowledged = UniteAcknowledgments(
-      evidence.acknowledged,
-      GetMarkerAcknowledgments(context.state.FindVolume(id.volume)->record, chunk));
+  const proto::VolumeRecord& volume = context.state.FindVolume(id.volume)->record;
+  LogRuns acknowledged =
+      UniteAcknowledgments(evidence.acknowledged, GetMarkerAcknowledgments(volume, chunk));
   if (context.state.cluster.record.restore_version() != 0 &&
       CLEAT_MUTATION("trust_quorum_after_restore")) {
     acknowledged.clear();
@@ -170,11 +187,13 @@ std::optional<proto::WitnessReport> CombineReports(LeaderContext& context, Chunk
     // No witness exists once the member is lost and the writer has ended.
     if (!wait.has_timed_out || !IsLossAccepted(chunk, *absent_index)) return std::nullopt;
     CLEAT_COVER("witness_lost");
+    evidence.last_report.clear_sends_unanswered_writes();
   }
   proto::WitnessReport combined = std::move(evidence.last_report);
   combined.set_volume_id(id.volume.value);
   combined.set_chunk_index(id.index);
   combined.set_epoch(chunk.record.epoch);
+  combined.set_unwitnessed_record_count(CountUnwitnessedRecords(volume, combined.writer_epoch()));
   combined.set_acknowledged(std::string(ViewArrayBytes<LogRun>(acknowledged)));
   return combined;
 }
@@ -239,6 +258,10 @@ std::optional<uint8_t> FindMemberReachingWitness(const ChunkState& chunk) {
 }
 
 Status ValidateWitnessReports(const proto::ReportUseRequest& request) {
+  if (std::cmp_greater(request.unanswered_chunk_indexes_size(), GetChunkCount(kMaxVolumeBytes))) {
+    return {StatusCode::kTooLarge, "unanswered_chunk_indexes has {} entries",
+            request.unanswered_chunk_indexes_size()};
+  }
   uint64_t min_index = 0;
   for (const proto::WitnessReport& report : request.witness_reports()) {
     const uint64_t index = report.chunk_index();

@@ -9,7 +9,7 @@ import pytest
 from harness.command import CLEAT, run_cleat
 from testbed.client import Volume, describe_page, try_open_writer, write_and_close, write_pages
 from testbed.cluster import start_cluster
-from testbed.metadata import back_up_metadata, restore_metadata
+from testbed.metadata import back_up_metadata, make_lost_controllers_flag, restore_metadata
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import get_output, pause_processes, resume_processes
 from testbed.proxy import TcpProxy
@@ -265,7 +265,7 @@ def test_late_restore_undoes_later_commands():
     # The restore ends the leader's term, and the delayed request must find it leading again.
     standbys = [name for name in cluster.list_names("controller") if name != leader]
     cluster.stop_nodes(standbys)
-    restore_metadata(cluster, path, "--overwrite")
+    restore_metadata(cluster, path, "--overwrite", make_lost_controllers_flag(cluster, standbys))
     cluster.wait_until_healthy()
     cluster.create_volume("orders")
     cluster.run("snapshot", "create", "db", "monday")

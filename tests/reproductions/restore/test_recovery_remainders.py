@@ -94,18 +94,24 @@ def test_forced_recovery_from_partial_replica_tears_write():
     command = ["volume", "force-recover", "db", "--accept-data-loss"]
     recovery = cluster.run(*command, check=False)
     log_step(get_output(recovery))
-    if "--accept-torn-writes" in recovery.stderr and not IS_CONTROL:
+    accepts_torn_write = "--accept-torn-writes" in recovery.stderr and not IS_CONTROL
+    if accepts_torn_write:
         assert recovery.returncode == 1 and "force-recover" in cluster.get_status_text()
         cluster.run(*command, "--accept-torn-writes")
-        cluster.wait_until_healthy()
-        return
     cluster.wait_until_healthy()
     reader, new_byte_counts = Volume(), []
     for index in range(write_count):
         status, data = reader.read_range(first_offset + index * write_size, write_size)
         assert status == "ok", status
         new_byte_counts.append(data.count(index + 1))
+        assert new_byte_counts[-1] + data.count(0) == write_size, f"write {index} has other bytes"
     torn_counts = [count for count in new_byte_counts if 0 < count < write_size]
+    if accepts_torn_write:
+        # The copy proceeds by offset, so it has kept a prefix of the writes' bytes.
+        assert new_byte_counts[0] > 0 and len(torn_counts) <= 1, new_byte_counts
+        assert new_byte_counts == sorted(new_byte_counts, reverse=True), new_byte_counts
+        cluster.verify_volume()
+        return
     check_outcome(not torn_counts,
                   f"""expected each write of {write_size} bytes to be whole or absent; got
                   {new_byte_counts.count(write_size)} whole ones, and torn ones with {torn_counts}

@@ -7,7 +7,8 @@ import time
 from harness.command import run_program
 from testbed.client import Volume, describe_page, make_page, write_and_close
 from testbed.cluster import CHUNKSERVERS, start_cluster
-from testbed.metadata import back_up_metadata, replace_etcd, restore_metadata
+from testbed.metadata import (back_up_metadata, make_lost_controllers_flag, replace_etcd,
+                              restore_metadata)
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import get_output
 from testbed.timing import poll_until
@@ -26,6 +27,7 @@ def check_restore_after_power_loss(cluster, names):
     backup_path = back_up_metadata(cluster)
     cluster.kill_nodes(names)
     replace_etcd(cluster)
+    cluster.try_start_nodes(cluster.list_names("controller"))
     restore_metadata(cluster, backup_path)
     cluster.try_start_nodes(names)
     if not poll_until(cluster.is_healthy, 15):
@@ -120,7 +122,8 @@ def restore_with_abandoned_summary():
     replace_etcd(cluster)
     cluster.stop_nodes(running_controllers)
     cluster.try_start_nodes([stopped_controller])
-    restore_metadata(cluster, backup_path)
+    restore_metadata(cluster, backup_path,
+                     make_lost_controllers_flag(cluster, running_controllers))
     cluster.try_start_nodes([*running_controllers, *CHUNKSERVERS])
     assert poll_until(
         lambda: cluster.is_healthy() or "lost two of their three" in cluster.get_status_text())

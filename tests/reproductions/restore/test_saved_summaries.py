@@ -6,7 +6,8 @@ import time
 from harness.command import CLEAT
 from testbed.client import OpenError, Volume, describe_page, make_page, write_and_close
 from testbed.cluster import CHUNKSERVERS, start_cluster
-from testbed.metadata import back_up_metadata, replace_etcd, restore_metadata
+from testbed.metadata import (back_up_metadata, make_lost_controllers_flag, replace_etcd,
+                              restore_metadata)
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.timing import poll_until
 from testbed.units import CHUNK_SIZE, PAGE_SIZE
@@ -66,7 +67,8 @@ def test_rehearsed_deletion_blocks_restore():
     cluster.kill_nodes(["controller-1", "controller-2", *cluster.list_names("etcd")])
     cluster.start_child_node(spare)
     replace_etcd(cluster)
-    restore_metadata(cluster, backup_path)
+    restore_metadata(cluster, backup_path,
+                     make_lost_controllers_flag(cluster, ["controller-1", "controller-2"]))
     check_page_is_served(cluster)
 
 

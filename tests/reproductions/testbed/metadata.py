@@ -26,6 +26,10 @@ def restore_metadata(cluster: Cluster, path: Path, *flags: str, node_names: Sequ
     return cluster.run("metadata", "restore", path, nodes_flag, *flags, check=check)
 
 
+def make_lost_controllers_flag(cluster: Cluster, names: Sequence[str]) -> str:
+    return "--lost-controllers=" + ",".join(cluster.get_node(name).address for name in names)
+
+
 def abandon_lost_member(cluster: Cluster) -> None:
     """Force the recovery of the restored volume "db" once the status gives that command."""
     assert poll_until(lambda: FORCED_RECOVERY_COMMAND in cluster.get_status_text()), (

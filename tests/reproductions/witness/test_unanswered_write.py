@@ -3,6 +3,8 @@
 import signal
 import time
 
+import pytest
+
 from harness.command import run_program
 from testbed.client import Volume, describe_page, make_page
 from testbed.cluster import CHUNKSERVERS, get_group_id, start_cluster
@@ -41,10 +43,12 @@ def crash_nodes(cluster, pids_by_name):
     cluster.kill_nodes(pids_by_name)
 
 
-def test_read_write_disappears_after_rollback():
+@pytest.mark.parametrize("variant", ["close", "cut-off"])
+def test_read_write_disappears_after_rollback(variant):
     """K320: one backup is stopped. A write commits, its reply is dropped, and a reader reads it.
-    Both other members crash, and the writer closes. The backup that has the write is rolled back in
-    place, and the intact primary starts last. Control: no rollback."""
+    Both other members crash, and the writer closes, or reaches only the controller. The backup that
+    has the write is rolled back in place, and the intact primary starts last. Control: no rollback.
+    """
     cluster = start_cluster("--controllers", "1")
     network = Network(cluster)
     cluster.create_volume()
@@ -54,7 +58,7 @@ def test_read_write_disappears_after_rollback():
     primary, (backup, lagging) = cluster.get_primary(), cluster.get_backups()
     cluster.stop_node(lagging)
     wait_until_out_of_sync(cluster, lagging)
-    reader = Volume(timeout_s=30)
+    reader = Volume(timeout_s=10)
     assert reader.read_range(0, PAGE_SIZE) == ("ok", make_page("old"))
     copy_path = copy_idle_directory(cluster, backup)
     add_packet_filter("replies", *(condition for name in CHUNKSERVERS
@@ -66,13 +70,15 @@ def test_read_write_disappears_after_rollback():
     crash_nodes(cluster, pids_by_name)
     write_status = writer.stdout.readline().strip()
     assert write_status != "ok"
-    writer.stdin.write("close\n")
-    assert writer.wait(30) == 0
+    if variant == "close":
+        writer.stdin.write("close\n")
+        assert writer.wait(30) == 0
     if not IS_CONTROL:
         roll_back_disk(cluster, backup, copy_path, is_in_place=True)
     for name in (backup, lagging):
         cluster.start_child_node(name)
     log_step("without the primary:", describe_page(reader.read_range(0, PAGE_SIZE)[1]))
+    reader.set_timeout(30)
     cluster.start_child_node(primary)
     cluster.wait_until_healthy()
     status, data = reader.read_range(0, PAGE_SIZE)

@@ -53,7 +53,6 @@ Task<Status> RecordedClient::Open(Duration timeout) {
   }
   is_fenced_ = false;
   handle_ = *std::move(handle);
-  volume_.last_opened_epoch = std::max(volume_.last_opened_epoch, GetWriterEpoch());
   cancellations_.emplace(volume_.layout);
   spdlog::info("opened {} with writer epoch {}", volume_.name, handle_->GetWriterEpoch());
   if (mode_ == AccessMode::kWriter) volume_.history.RecordWriterOpened(handle_->GetWriterEpoch());
@@ -179,9 +178,6 @@ void RecordedClient::CheckError(const Status& status) {
       (volume_.writer_count > 1 ||
        cluster_.CountForcedRecoveries(volume_.id) > forced_recovery_count_at_open_)) {
     is_fenced_ = true;
-    if (!unresolved_writes_.empty()) {
-      volume_.abandoning_epoch = std::max(volume_.abandoning_epoch, GetWriterEpoch());
-    }
   } else if (code != StatusCode::kTimeout &&
              !(code == StatusCode::kCorruptData && volume_.may_have_bit_rot) &&
              !(code == StatusCode::kNoSpace && volume_.may_run_out_of_space)) {

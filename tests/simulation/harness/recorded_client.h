@@ -25,10 +25,7 @@ struct CheckedVolume {
   VolumeId id;
   CellLayout layout;
   HistoryChecker history;
-  size_t writer_count = 0;  // Clients that have tried to open it for writing.
-  WriterEpoch last_opened_epoch = 0;
-  // Of the latest writer that was fenced with an unresolved write, and so is no witness (M5).
-  WriterEpoch abandoning_epoch = 0;
+  size_t writer_count = 0;        // Clients that have tried to open it for writing.
   bool may_have_bit_rot = false;  // A read may then find no good copy within reach.
   bool may_lose_writes = false;   // The survivor of a forced recovery may lag.
   std::set<SnapshotId>

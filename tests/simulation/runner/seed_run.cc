@@ -75,12 +75,6 @@ class SeedRun {
         // That may have used a predecessor of the dead writer, which is no witness for it.
         CLEAT_RETURN_IF_ERROR(CheckProgressOf(nullptr).WithContext("no progress of a new writer"));
       }
-      // Nor is a writer that an incomplete open has fenced with an unresolved write (K875).
-      if (volume_->abandoning_epoch != 0 &&
-          volume_->abandoning_epoch == volume_->last_opened_epoch) {
-        CLEAT_COVER("writer_replaced_before_impairment");
-        CLEAT_RETURN_IF_ERROR(CheckProgressOf(nullptr).WithContext("no progress of a new writer"));
-      }
       ImpairNode(*faults_, faults_->DrawChunkserver());
       CLEAT_RETURN_IF_ERROR(CheckProgress().WithContext("no progress with one node impaired"));
       faults_->RepairAll();

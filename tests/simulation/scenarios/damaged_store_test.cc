@@ -52,7 +52,7 @@ TEST_F(DamagedStoreTest, RegistrationOfDeadProcessDoesNotExcludeItsSuccessor) {
 }
 
 // K361.
-TEST_F(DamagedStoreTest, DISABLED_RegistrationThatArrivesAfterTheResetDoesNotExcludeTheNode) {
+TEST_F(DamagedStoreTest, RegistrationThatArrivesAfterTheResetDoesNotExcludeTheNode) {
   Node& node = *FindBackups()[0];
   cluster->KillChunkserver(node);
   simulation.RunFor(2s);

@@ -54,7 +54,7 @@ TEST_F(UncreatedReplicaTest, VotesBesideACopiedDirectoryAfterTwoRestores) {
 using InterruptedResizeTest = ScenarioTest;
 
 // K363
-TEST_F(InterruptedResizeTest, DISABLED_ChunkIsPlacedBesideARemovedNode) {
+TEST_F(InterruptedResizeTest, ChunkIsPlacedBesideARemovedNode) {
   StartCluster({}, /*cell_count=*/1);
   const std::vector<Node*> members = FindMembers();
   const auto backup = *cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));

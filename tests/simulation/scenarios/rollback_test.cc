@@ -1,5 +1,6 @@
 // M5: a rollback removes a committed write whose acknowledgment has not reached the writer.
 
+#include "chunkserver/peer_messages.h"
 #include "rpc/client_messages.h"
 #include "simulation/harness/message_decoding.h"
 #include "simulation/scenarios/scenario_test.h"
@@ -68,13 +69,84 @@ TEST_F(UnansweredWriteTest, SurvivesTheCloseOfItsWriter) {
   ExpectSameContentsAfterFailover();
 }
 
-// What remains of K320.
-TEST_F(UnansweredWriteTest, DISABLED_SurvivesWithoutARepetition) {
+// K320
+TEST_F(UnansweredWriteTest, SurvivesWithoutARepetition) {
   cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& sent) {
     return MatchMessage(sent, kWrite) ? FilterAction::kDrop : FilterAction::kDeliver;
   });
   simulation.Schedule(15s, [this] { primary->process->Resume(); });
   ExpectSameContentsAfterFailover();
+}
+
+// K320. The new primary crashes when it has just started, and the writer sends nothing more.
+TEST_F(UnansweredWriteTest, SurvivesACrashOfTheNewPrimary) {
+  bool has_started = false;
+  cluster->SetMessageFilter([&](const NetworkPort&, const NetworkPort&, const Message& sent) {
+    has_started |= MatchMessage(sent, kStart).has_value();
+    const bool is_dropped =
+        has_started && (MatchMessage(sent, kWrite) || MatchMessage(sent, kStart));
+    return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  for (Node* backup : backups) cluster->StartNode(*backup);
+  ASSERT_TRUE(cluster->RunUntil([&] { return has_started; }, 30s));
+  for (Node* backup : backups) backup->machine.LosePower();
+  writer->Close();
+  simulation.RunFor(1s);
+  cluster->SetMessageFilter(nullptr);
+  primary->process->Resume();
+  ExpectSameContentsAfterFailover();
+}
+
+// The writer cannot reach the member that gets the first grant.
+class UnreachablePrimaryTest : public UnansweredWriteTest,
+                               public testing::WithParamInterface<size_t> {};
+
+TEST_P(UnreachablePrimaryTest, OtherMemberTakesTheWrites) {
+  const std::string name = backups[GetParam()]->GetName();
+  cluster->SetMessageFilter([&](const NetworkPort&, const NetworkPort& to, const Message& sent) {
+    const bool is_dropped = to.machine == name && MatchMessage(sent, kWrite);
+    return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  const Duration start_time = simulation.GetTime();
+  ExpectSameContentsAfterFailover();
+  EXPECT_LT(simulation.GetTime() - start_time, 15s);
+  cluster->SetMessageFilter(nullptr);
+}
+
+INSTANTIATE_TEST_SUITE_P(EachBackup, UnreachablePrimaryTest, testing::Values(0, 1));
+
+// K1000. The writer repeats an earlier write first, which the old primary has never received.
+class CheckpointedWriteTest : public ScenarioTest {};
+
+TEST_F(CheckpointedWriteTest, OldPrimarySkipsNoLaterRecord) {
+  StartCluster({}, /*cell_count=*/4, kBlockBytes);
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  Node& primary = FindPrimary();
+  const std::vector<Node*> backups = FindBackups();
+  simulation.RunFor(2s);
+  std::vector<DriveSnapshot> disks;
+  for (Node* backup : backups) disks.push_back(backup->machine.GetDrive().TakeSnapshot());
+  cluster->SetMessageFilter([&](const NetworkPort&, const NetworkPort&, const Message& sent) {
+    const auto write = MatchMessage(sent, kWrite);
+    const bool is_dropped = (write && write->body.request_id == 1) || MatchResponse(sent, kWrite);
+    return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  std::ignore = writer.Write({0, 1});
+  std::ignore = writer.Write({1, 2});
+  simulation.RunFor(5ms);
+  for (size_t index = 0; index < backups.size(); ++index) {
+    backups[index]->machine.LosePower();
+    backups[index]->ReplaceDisk(disks[index]);
+    cluster->GetReplicaMonitor().ForgetReplicas(ComputeNodeId(backups[index]->GetName()));
+  }
+  cluster->GetMonitor().ObserveRollback();
+  simulation.RunFor(10s);
+  primary.machine.LosePower();
+  cluster->SetMessageFilter(nullptr);
+  for (Node* backup : backups) cluster->StartNode(*backup);
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer.ResolveWrites(30s))));
+  cluster->StartNode(primary);
+  CheckContents();
 }
 
 }  // namespace

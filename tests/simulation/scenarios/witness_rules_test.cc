@@ -49,6 +49,19 @@ TEST_F(WitnessRulesTest, MergeThatLacksAnAcknowledgedRecordWaitsForTheThirdMembe
   EXPECT_GT(first_peer.fetches.size() + second_peer.fetches.size(), 0);
 }
 
+// K320. A follower of release 0.3.0 starts without the repeated write.
+TEST_F(WitnessRulesTest, RepeatedWriteIsAnsweredOnlyOnceAFollowerHasIt) {
+  const ByteRange range = MakeWriteRequest(2).body.range;
+  SendWitnessReport(
+      2, {.writer_epoch = 1, .unanswered_writes = {{2, range}}, .sends_unanswered_writes = true});
+  EXPECT_THAT(first_peer.starts, IsEmpty());
+  auto write = StartWrite(2);
+  EXPECT_EQ(PollCode(write), StatusCode::kTimeout);
+  EXPECT_THAT(first_peer.starts, testing::Not(IsEmpty()));
+  first_peer.status->contiguous_seq = 3;  // A no-op precedes it.
+  EXPECT_EQ(PollCode(write), StatusCode::kOk);
+}
+
 TEST_F(WitnessRulesTest, ReadsWaitUntilTheWriterHasRepeatedItsUnansweredWrite) {
   const ByteRange range = MakeWriteRequest(2).body.range;
   SendWitnessReport(2, {.writer_epoch = 1, .unanswered_writes = {{2, range}}});
@@ -57,9 +70,9 @@ TEST_F(WitnessRulesTest, ReadsWaitUntilTheWriterHasRepeatedItsUnansweredWrite) {
   EXPECT_THAT(first_peer.confirmation_requests, IsEmpty());
 
   auto write = StartWrite(2);
-  Acknowledge(first_peer, 2);
+  Acknowledge(first_peer, 3);  // A no-op precedes it.
   const WriteResponse response = simulation.RunUntilDone(std::move(write))->body;
-  EXPECT_EQ(std::tuple(response.epoch, response.seq, response.prefix_seq), std::tuple(2U, 2U, 2U));
+  EXPECT_EQ(std::tuple(response.epoch, response.seq, response.prefix_seq), std::tuple(2U, 3U, 3U));
   std::ignore = PollCode(client.Call(kRead, {read}));
   EXPECT_THAT(first_peer.confirmation_requests, testing::Not(IsEmpty()));
 }

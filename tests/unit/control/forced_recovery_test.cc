@@ -4,6 +4,7 @@
 
 #include "chunkserver/node/record_archive.h"
 #include "controller/restore/replica_survey.h"
+#include "rpc/snapshot_methods.h"
 #include "unit/control/test_cluster.h"
 
 namespace cleat {
@@ -121,6 +122,47 @@ TEST(CoversLogTest, PartialLogCoversNoWriteBetweenItsCheckpointAndItsFloor) {
   EXPECT_FALSE(CoversLog(partial, {3, 5, {{6, 11, 3}}, 3}, kFloorSeq));
   EXPECT_TRUE(CoversLog(partial, {3, 5, {{6, 10, 3}}, 3}, kFloorSeq));
   EXPECT_TRUE(CoversLog(partial, partial, kFloorSeq));
+}
+
+// K1004. Both chunks wait for a damaged member as their witness, since the writer has died.
+TEST_F(ForcedRecoveryTest, StoppedSourceDefersOnlyItsOwnMerge) {
+  StartWithVolume(4, 4, 2);
+  volume_.reset();
+  SimulatedMachine& writer_machine = simulation_.AddMachine("writer");
+  SimulatedProcess& process = writer_machine.StartProcess();
+  auto& client = process.Emplace<Client>(process.GetRuntime(), controller_addresses_);
+  process.Emplace<std::unique_ptr<Volume>>(
+      *simulation_.RunUntilDone(client.OpenVolume("v", AccessMode::kWriter)));
+  proto::CreateSnapshotRequest snapshot;
+  snapshot.set_volume_name("v");
+  snapshot.set_name("s");
+  snapshot.set_identity(1);
+  ASSERT_TRUE(Call(kCreateSnapshot, snapshot).ok());
+  const std::vector<std::string> shared_names = ListSharedNodes();
+  ASSERT_EQ(shared_names.size(), 2);
+  const proto::ChunkInfo second_chunk = DescribeVolume().chunks(1);
+  TestNode& source = GetNode(*std::ranges::find_if(second_chunk.replicas(), [&](const auto& name) {
+    return std::ranges::count(shared_names, name) == 0;
+  }));
+  writer_machine.LosePower();
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  GetNode(shared_names[0]).machine->GetDrive().CorruptByte("identity", 20);
+  StartAllNodes();
+  ASSERT_TRUE(WaitUntil([&] { return GetPlan().chunks_size() == 2; }));
+  source.machine->LosePower();
+  simulation_.RunFor(15s);
+  proto::ForceRecoveryRequest request;
+  request.set_name("v");
+  const auto plan = Call(kForceRecovery, request);
+  ASSERT_TRUE(plan.ok()) << plan.status().message();
+  EXPECT_EQ(plan->chunks_size(), 1);
+  EXPECT_THAT(plan->deferrals(), testing::ElementsAre(testing::HasSubstr(source.name)));
+  ASSERT_TRUE(ForceChunks(1).ok());
+  StartNode(source);
+  simulation_.RunFor(15s);
+  ASSERT_TRUE(ForceChunks(2).ok());
+  OpenWriter();
+  EXPECT_TRUE(EachChunkContains("old"));
 }
 
 TEST_F(ForcedRecoveryTest, RefusalOfALaterChunkChangesNoEarlierOne) {

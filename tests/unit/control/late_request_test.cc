@@ -113,9 +113,26 @@ class LateRequestTest : public ClusterTest {
   uint64_t volume_id_ = 0;
 };
 
+// K893. Another command starts between the ticket and the request of each attempt.
+TEST_F(LateRequestTest, FrequentCommandsOvertakeOnlyOneAttemptOfARestore) {
+  proto::RestoreRequest restore;
+  restore.set_request_token(1);
+  proto::LimitVolumeRequest limit;
+  limit.set_name("v");
+  const proto::ChangeTicket first_ticket = GetTicket(1);
+  ASSERT_TRUE(SendCopy(kLimitVolume, limit, GetTicket(2)).ok());
+  EXPECT_EQ(SendCopy(kRestoreMetadata, restore, first_ticket).code(), StatusCode::kUnavailable);
+  const proto::ChangeTicket second_ticket = GetTicket(1);
+  EXPECT_EQ(SendCopy(kLimitVolume, limit, GetTicket(3)).code(), StatusCode::kUnavailable);
+  // It has started, and lacks `overwrite`.
+  EXPECT_EQ(SendCopy(kRestoreMetadata, restore, second_ticket).code(), StatusCode::kAlreadyExists);
+  EXPECT_TRUE(SendCopy(kLimitVolume, limit, GetTicket(3)).ok());
+}
+
 TEST_F(LateRequestTest, EveryMethodIsClassified) {
-  std::set<int> known_ids = {83, 84, 90, 91, 101, 102, 110, 119, 120, 121, 141};  // Queries.
-  known_ids.insert({18, 19, 76, 77, 78});       // The transport and its relay.
+  std::set<int> known_ids = {83,  84,  90,  91,  101, 102, 110,
+                             112, 113, 119, 120, 121, 141};  // Queries.
+  known_ids.insert({18, 19, 76, 77, 78});                    // The transport and its relay.
   known_ids.insert({50, 51, 57, 60, 79, 104});  // Nodes and controllers, which have versions.
   known_ids.insert({70, 71, 75, 116, 117});     // Handles, which have IDs and writer epochs.
   for (const Change& change : ListChanges()) known_ids.insert(change.method_id);

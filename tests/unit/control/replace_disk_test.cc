@@ -81,7 +81,7 @@ TEST_F(ReplaceDiskTest, StaleCopyIsRefusedAndTheDiskReturnsWithoutCommand) {
 }
 
 // K604, which tests/simulation/open_bugs.txt runs as an expected failure.
-TEST_F(ReplaceDiskTest, DISABLED_DiskThatARestoreHasAdmittedIsNotRefusedLater) {
+TEST_F(ReplaceDiskTest, DiskThatARestoreHasAdmittedIsNotRefusedLater) {
   StartWithVolume(3, 3);
   proto::RestoreRequest backup = BackUp();
   backup.set_overwrite(true);

@@ -233,6 +233,30 @@ TEST_F(SummaryRestoreTest, DiskOfARehearsedRestoreMarksNoVolumeAsDeleted) {
   EXPECT_TRUE(EachChunkContains("old"));
 }
 
+// K8. The old disks have seen the first restore, and only the later one has seen the deletion.
+TEST_F(SummaryRestoreTest, DiskFromAfterAConfirmedRestoreRevealsADeletion) {
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  RestoreAfterPowerLoss(backup);
+  StartNode(AddNode("later", "rack0"));
+  StartNodes({0, 1, 2});
+  ASSERT_TRUE(WaitUntilHealthy());
+  simulation_.RunFor(2s);
+  for (const size_t index : {0, 1, 2}) nodes_[index].machine->LosePower();
+  proto::DeleteVolumeRequest deletion;
+  deletion.set_name("v");
+  deletion.set_force(true);
+  ASSERT_TRUE(Call(kDeleteVolume, deletion).ok());
+  simulation_.RunFor(2s);
+  RestoreAfterPowerLoss(backup);
+  StartNodes({3});
+  simulation_.RunFor(2s);
+  StartNodes({0, 1, 2});
+  simulation_.RunFor(60s);
+  EXPECT_EQ(DescribeFirstChunk().primary(), "");
+  EXPECT_THAT(GetStatusText(), HasSubstr("volume v was deleted after the backup"));
+}
+
 TEST_F(SummaryRestoreTest, SizeOnDisksFromAfterTheFirstRestoreOutlastsASecond) {
   StartWithVolume(3, 3);
   proto::ResizeVolumeRequest resize;
@@ -369,7 +393,7 @@ TEST_F(WitnessedForkRestoreTest, AdministratorsSummaryRevealsIt) {
   StartWithVolume(3, 3);
   ForkAndRollBack();
   LoseEtcd();
-  backup_.set_recovery_summary(recovery_summary_);
+  backup_.add_recovery_summaries(recovery_summary_);
   ExpectChunkToWaitForTheNewMembers();
 }
 
@@ -378,6 +402,38 @@ TEST_F(WitnessedForkRestoreTest, AnyOtherNodeRevealsIt) {
   StartNode(AddNode("witness", nodes_[2].rack));
   simulation_.RunFor(2s);
   ForkAndRollBack();
+  LoseEtcd();
+  ExpectChunkToWaitForTheNewMembers();
+}
+
+// K8
+TEST_F(WitnessedForkRestoreTest, NodeWithADamagedStoreRevealsIt) {
+  StartWithVolume(3, 3);
+  TestNode& witness = AddNode("witness", nodes_[2].rack);
+  StartNode(witness);
+  simulation_.RunFor(2s);
+  ForkAndRollBack();
+  LoseEtcd();
+  witness.machine->GetDrive().CorruptByte("identity", 20);
+  ASSERT_TRUE(Restore(backup_).ok());
+  StartNodes({0, 1, 2, 3});
+  simulation_.RunFor(60s);
+  EXPECT_EQ(DescribeFirstChunk().primary(), "");
+  EXPECT_THAT(GetStatusText(), testing::ContainsRegex("start node node.-next"));
+}
+
+// K8. The controller stops again before it has found the leader of the restored metadata.
+TEST_F(WitnessedForkRestoreTest, ControllersSummaryInTheRequestRevealsIt) {
+  has_controller_disks_ = true;
+  StartWithVolume(3, 3);
+  ForkAndRollBack();
+  RestartOnlyController(0);
+  GetClusterStatus();  // Connects to the new process.
+  const auto list = simulation_.RunUntilDone(administrator_->rpc.Call(
+      administrator_->controllers.GetChannels()[0], kListKeptSummaries, {}, 5s));
+  ASSERT_TRUE(list.ok());
+  *backup_.mutable_recovery_summaries() = list->body.summaries();
+  has_controller_disks_ = false;
   LoseEtcd();
   ExpectChunkToWaitForTheNewMembers();
 }

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "chunkserver/peer_messages.h"
+#include "rpc/client_messages.h"
 #include "rpc/routing_methods.h"
 #include "rpc/snapshot_methods.h"
 #include "simulation/harness/message_decoding.h"
@@ -31,6 +32,16 @@ class WitnessTest : public ClusterTest {
     auto& client = process.Emplace<Client>(process.GetRuntime(), controller_addresses_);
     writer_ = &process.Emplace<std::unique_ptr<Volume>>(
         *simulation_.RunUntilDone(client.OpenVolume("v", AccessMode::kWriter)));
+  }
+
+  // Starts another writer's open, and gives it time for its fence.
+  SimulatedProcess& StartOpen(const std::string& machine_name) {
+    SimulatedProcess& process = simulation_.AddMachine(machine_name).StartProcess();
+    auto& client = process.Emplace<Client>(process.GetRuntime(), controller_addresses_);
+    process.Emplace<Task<Result<std::unique_ptr<Volume>>>>(
+        client.OpenVolume("v", AccessMode::kWriter, 60s));
+    simulation_.RunFor(100ms);
+    return process;
   }
 
   Status WriteText(std::string_view text, Duration timeout = 30s) {
@@ -401,6 +412,27 @@ TEST_F(WitnessTest, SnapshotOfAnOldPrimaryNeedsNoThirdMember) {
   EXPECT_EQ(ReadText(), "new");
 }
 
+// K1003, which tests/simulation/open_bugs.txt runs as an expected failure.
+TEST_F(WitnessTest, DISABLED_OldPrimaryThatCrashesAfterItsMarkerDelaysNoFailover) {
+  WriteWithoutLaggingNode();
+  simulation_.GetNetwork().SetFilter([](const auto&, const auto&, const Message& message) {
+    if (auto response = MatchResponse(message, kMarkSnapshots)) {
+      response->body.clear_stable_seqs();  // As in release 0.3.0.
+      const_cast<Message&>(message).header = EncodeHeader(GetEnvelope(message), response->body);
+    }
+    return MatchMessage(message, kSeal) ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  proto::CreateSnapshotRequest request;
+  request.set_volume_name("v");
+  request.set_name("s");
+  request.set_identity(1);
+  const auto creation = administrator_->controllers.Call(kCreateSnapshot, request, 60s, 10s);
+  simulation_.RunFor(100ms);
+  simulation_.GetNetwork().SetFilter(nullptr);
+  RestartWithoutPrimary();
+  EXPECT_EQ(ReadText(), "new") << "the merge waited for the third member";
+}
+
 // K647
 TEST_F(WitnessTest, LateOpenOfAClosedWriterIsNotAwaited) {
   const proto::OpenVolumeRequest request = StartWriterAndCaptureOpen();
@@ -426,6 +458,64 @@ TEST_F(WitnessTest, InterruptedOpenIsNotAwaitedAndStartsAgain) {
   EXPECT_EQ(ReadText(7s), "new");
   process.Resume();
   EXPECT_GT((*simulation_.RunUntilDone(std::move(open)))->GetWriterEpoch(), aborted_epoch);
+}
+
+// K875. The successor's open waits for the merge, which waits for the fenced writer.
+TEST_F(WitnessTest, FencedWriterRepeatsTheWriteThatARollbackHasRemoved) {
+  WriteWithoutLaggingNode();
+  const DriveSnapshot rolled_back = backup_->machine->GetDrive().TakeSnapshot();
+  bool drops_acknowledgments = true;
+  simulation_.GetNetwork().SetFilter([&](const auto&, const auto&, const Message& message) {
+    const bool is_dropped = MatchResponse(message, kWrite) || MatchResponse(message, kFence);
+    return drops_acknowledgments && is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  ASSERT_EQ(WriteText("end", 5ms).code(), StatusCode::kTimeout);
+  ASSERT_EQ(ReadText(), "end");
+  SimulatedProcess& process = simulation_.AddMachine("successor").StartProcess();
+  auto& client = process.Emplace<Client>(process.GetRuntime(), controller_addresses_);
+  auto open = client.OpenVolume("v", AccessMode::kWriter, 15s);
+  simulation_.RunFor(5ms);
+  ASSERT_EQ(simulation_.RunUntilDone((*writer_)->Read({0, 3})).status().code(),
+            StatusCode::kFenced);
+  RestartWithoutPrimary(rolled_back);
+  drops_acknowledgments = false;
+  EXPECT_TRUE(simulation_.RunUntilDone(std::move(open)).ok());
+  EXPECT_EQ(ReadText(), "end");
+  simulation_.GetNetwork().SetFilter(nullptr);
+}
+
+// K1002. The first opener has fenced the chunk, and the second one is silent.
+TEST_F(WitnessTest, AbortOfAnOpenKeepsTheWitnessOfADeadWriter) {
+  WriteWithoutLaggingNode();
+  writer_machine_->LosePower();
+  simulation_.GetNetwork().SetFilter([](const auto& from, const auto&, const Message& message) {
+    const auto open = MatchMessage(message, kOpenVolume);
+    const bool is_dropped = (open && open->body.is_size_check()) ||
+                            (from.machine == "silent" && MatchMessage(message, kFence));
+    return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  StartOpen("opener");
+  StartOpen("silent").Pause();
+  RestartWithoutPrimary();
+  EXPECT_EQ(ReadText(), "new");
+}
+
+// K320
+TEST_F(WitnessTest, CloseWithAnUnansweredWriteDelaysOnlyItsChunk) {
+  proto::ResizeVolumeRequest resize;
+  resize.set_name("v");
+  resize.set_size_bytes(2 * kChunkBytes);
+  ASSERT_TRUE(Call(kResizeVolume, resize).ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+  StartWriter();
+  WriteWithoutLaggingNode();
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  EXPECT_FALSE(
+      simulation_.RunUntilDone((*writer_)->Write(kChunkBytes, Buffer::CopyFrom("end"), 1s)).ok());
+  writer_->reset();
+  RestartWithoutPrimary();
+  EXPECT_EQ(ReadText(), "new");
+  EXPECT_FALSE(simulation_.RunUntilDone(volume_->Read({kChunkBytes, 3}, 15s)).ok());
 }
 
 TEST_F(WitnessTest, FencedWriterIsNotListedAgain) {
@@ -522,6 +612,27 @@ TEST_F(WitnessTest, EarlierCopyWithADamagedIdentityIsRefused) {
   backup_->machine->LosePower();
   const DriveSnapshot disk = drive.TakeSnapshot();
   drive.RestoreCopy(earlier_copy);
+  drive.CorruptByte("identity", 20);
+  StartNode(*backup_);
+  simulation_.RunFor(20s);
+  EXPECT_THAT(GetStatusText(), HasSubstr("cleat node replace-disk " + backup_->name));
+  backup_->machine->LosePower();
+  drive.RestoreSnapshot(disk);
+  StartNode(*backup_);
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
+// K874
+TEST_F(WitnessTest, DamagedDirectoryThatNamesNoDiskIsRefused) {
+  backup_->machine->LosePower();
+  ASSERT_TRUE(WriteText("new").ok());
+  simulation_.RunFor(5s);
+  DriveSnapshot other_disk = primary_->machine->GetDrive().TakeSnapshot();
+  std::erase_if(other_disk,
+                [](const auto& file) { return file.first.starts_with("chunk-records"); });
+  SimulatedDrive& drive = backup_->machine->GetDrive();
+  const DriveSnapshot disk = drive.TakeSnapshot();
+  drive.RestoreCopy(other_disk);
   drive.CorruptByte("identity", 20);
   StartNode(*backup_);
   simulation_.RunFor(20s);

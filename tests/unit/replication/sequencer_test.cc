@@ -166,6 +166,23 @@ TEST_F(SequencerTest, FenceWaitsForUncommittedWritesAndRefusesLaterOnes) {
   EXPECT_THAT(results[0], ElementsAre(StatusCode::kOk, StatusCode::kFenced));
 }
 
+// K1001
+TEST_F(SequencerTest, AcknowledgmentOfAFenceCoversTheWritesAfterAMarker) {
+  SnapshotTable target;
+  target.Apply(MakeSnapshotMarker({}, 1));
+  sequencer.MarkSnapshots({}, target);
+  Submit({.range = {0, 100},
+          .writer_epoch = 1,
+          .request_id = 1,
+          .type = RecordType::kDiscard,
+          .snapshot_id = 1});
+  CommitOnBackups(2);
+  acknowledged = {};
+  Submit({.writer_epoch = 2, .type = RecordType::kFence, .snapshot_id = 1});
+  for (const Seq seq : {3, 1, 3}) CommitOnBackups(seq);
+  EXPECT_EQ(acknowledged.GetRuns(), (LogRuns{{1, 3, 1}}));
+}
+
 TEST_F(SequencerTest, OnlyOneOpenGetsAWriterEpoch) {
   for (int round = 0; round < 2; ++round) {  // Before and after the fence commits.
     for (const uint64_t token : {7, 8, 0}) SubmitFenceWithToken(2, token);

@@ -1,0 +1,59 @@
+"""Restores of a backup from before a deletion that no chunkserver has seen."""
+
+import shutil
+import time
+
+import pytest
+
+from testbed.client import write_and_close
+from testbed.cluster import CHUNKSERVERS, start_cluster
+from testbed.metadata import back_up_metadata, replace_etcd, restore_metadata
+from testbed.outcome import IS_CONTROL, check_outcome
+from testbed.timing import poll_until
+
+
+def get_state_directory(cluster, name):
+    return cluster.directory / name / f"{name}-state"
+
+
+def is_served(cluster):
+    volume = cluster.query_json("volume", "info", "db")
+    return any(chunk.get("primary") for chunk in volume.get("chunks", []))
+
+
+@pytest.mark.parametrize("variant", ["administrator", "stopped-controller"])
+def test_restore_undoes_deletion(variant):
+    """K8: a volume is deleted while every chunkserver is stopped, and then etcd is lost. Only the
+    administrator's machine keeps its files, or only one controller, which runs if the restore asks
+    for it. Control: the controllers keep running."""
+    cluster = start_cluster("--lease-duration", "3s")
+    cluster.create_volume()
+    write_and_close({0: "old"})
+    backup_path = back_up_metadata(cluster)
+    cluster.kill_nodes(CHUNKSERVERS)
+    cluster.run("volume", "delete", "db", "--force")
+    names, witness = cluster.list_names("controller"), cluster.get_leader()
+    if not IS_CONTROL:
+        if variant == "stopped-controller":
+            names.remove(witness)
+            for path in cluster.directory.rglob("*.deletions"):
+                path.unlink()
+            time.sleep(2)  # A controller saves a deletion within 100 ms.
+        cluster.kill_nodes(cluster.list_names())
+        for name in names:
+            shutil.rmtree(get_state_directory(cluster, name))
+        for name in cluster.list_names("etcd"):
+            shutil.rmtree(cluster.get_data_directory(name))
+        cluster.try_start_nodes([*cluster.list_names("etcd"), *names])
+        cluster.get_leader()
+    else:
+        replace_etcd(cluster)
+    if "does not answer" in restore_metadata(cluster, backup_path, check=False).stderr:
+        assert witness not in names
+        cluster.try_start_node(witness)
+        restore_metadata(cluster, backup_path)
+    cluster.try_start_nodes(CHUNKSERVERS)
+    advice = "volume db was deleted after the backup"
+    assert poll_until(lambda: advice in cluster.get_status_text() or is_served(cluster), 60)
+    check_outcome(advice in cluster.get_status_text(),
+                  f"expected '{advice}'; got {cluster.get_status_text()}")
