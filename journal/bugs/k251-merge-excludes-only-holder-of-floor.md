@@ -10,9 +10,9 @@
 The primary then keeps its epoch, lets the partial backup start with its floor, and passes on damage that replaces nothing, as for an absent member.
 It offers no floor, since that would give two members a gap. No merge rule changes.
 
-**Open.** If each backup lacks one of the damaged blocks, neither completes its copy, so neither becomes the source of a repair. Reads of those blocks wait, and the chunk stays degraded, until one is overwritten.
+**A second wait.** If each backup lacked one of the damaged blocks, neither completed its copy, so neither became the source of a repair. [V7](k279-full-member-with-last-good-copy.md) now takes each block from the member that has it.
 
 **Rejected.** Letting the rolled-back member give up its outdated block would repair all. But if the partial member has logged only a part of that block, the outdated one has the last copy of the rest.
 Serving after some failed recoveries, without evidence, would also end those that need several epochs to succeed.
 
-**Tests.** `test_merge_excludes_only_holder_of_floor` and `DamagedPrimaryTest`, of which `RolledBackAndPartialMembersRepairAll` is expected to fail.
+**Tests.** `test_merge_excludes_only_holder_of_floor` and `DamagedPrimaryTest`, with `RolledBackAndPartialMembersRepairAll` for that wait.

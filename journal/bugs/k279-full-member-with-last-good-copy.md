@@ -12,4 +12,7 @@
 
 **Test.** `DamagedChunkTest.FullMemberWithTheLastGoodCopyIsNotReplaced`.
 
-**Still open.** The wait of the reads has the expected failure `DamageTest.DISABLED_FullMemberWithTheLastGoodCopyServesARead`.
+**Fix of the wait (V7).** The damaged entry still has the block's checksum, which proves a copy right whatever its member lags by. The primary now asks a member that is not in sync for the block,
+first from its image and then with its stable records. Reads still wait if that checksum is lost too. It costs up to two reads of the damaged range on that member for each attempt.
+
+**Tests.** `DamageTest.FullMemberWithTheLastGoodCopyServesARead`, and `OutdatedBlockOfFullMemberRepairsNothing` for a copy that must be refused.

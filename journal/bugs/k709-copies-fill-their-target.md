@@ -15,8 +15,8 @@ A node that is full already stays an empty member too: one simulator seed lost i
 
 **Limit.** A leader that has never heard from the absent node does not know its space, and keeps it as an empty member.
 
-**Remains.** `test_node_that_missed_clones_keeps_free_space` failed in 1 of 23 runs of this fix, and in 2 more the node took two copies where one fits. The cause is inferred: the test writes and clones within about a second,
-so the source's size and the node's free space are outdated. The next step is to have `CloneReplicasResponse` carry the clone's size.
+**Outdated sizes.** `test_node_that_missed_clones_keeps_free_space` still failed in 1 of 23 runs: it writes and clones within about a second, so the source's size and the node's free space were outdated.
+`CloneReplicasResponse` now carries the clone's size, and the node must also have space for what its chunks have gained since its last report. `CloneSpaceTest` shows both deterministically.
 
 **Cost.** `cleat volume info` shows more used space for a volume with snapshots. A clone whose third member did not fit has no second copy to fall back on until the rebuild.
 

@@ -10,7 +10,7 @@
 | K292 | A member copied an outdated block, and the two outvoted the third | The vote took a copy for an independent replica |
 
 **Fix.** One rule, V6, replaces the mark. Blocks carry the set of the upgraded images on which they depend, and every transfer and clone passes it on. Two equal replicas prove a block only if their sets are disjoint.
-Reads, lists of changes and the scrub's vote all use that test. Only the primary ends the sets, with `kMarkVerified`, for a range that it has found equal in every snapshot. A step without an outlier is bisected.
+Reads, lists of changes and the scrub's vote all use that test. Only the primary ends the sets, with `kMarkScrubbed`, for a range that it has found equal in every snapshot. A step without an outlier is bisected.
 Reads ask both peers at once, under a lock of their own. The set is stored in the scrub time, and sent in trailers that 0.3.0 ignores, so no format rises.
 
 | Rejected, without being built | Why |

@@ -227,9 +227,10 @@ struct DigestDetails {
   uint32_t has_recent_read_error = 0;
 };
 
-struct MarkVerifiedRequest {
+struct MarkScrubbedRequest {
   ReplicaAddress address;
   ByteRange range;
+  uint64_t is_equal = 0;  // V6. No intact block of any member differs, in any snapshot.
 };
 
 struct LeaseStatus {
@@ -265,8 +266,8 @@ inline constexpr Method<RepairRequest, Empty> kRepair{34, kChunkservers};
 inline constexpr Method<DigestRequest, DigestResponse> kDigest{35, kChunkservers};
 // The response's trailer is ReplicaState::damage, as ByteRange values.
 inline constexpr Method<ListDamageRequest, Empty> kListDamage{36, kChunkservers};
-// V6. All members are equal in the range. Only for a replica whose digest had ImageOrigins.
-inline constexpr Method<MarkVerifiedRequest, Empty> kMarkVerified{39, kChunkservers};
+// A step of a scrub has ended. Release 0.3.0 lacks this method, and takes each digest for that.
+inline constexpr Method<MarkScrubbedRequest, Empty> kMarkScrubbed{39, kChunkservers};
 // Answered at once: with kIoError while the recipient's disk has stalled.
 inline constexpr Method<Empty, Empty> kCheckDisk{37, kChunkservers};
 // Answered at once. The sender would give way to the recipient (P5).

@@ -159,6 +159,10 @@ Task<Status> BlockTransfer::WriteIntactBlocks(std::vector<ImageBlocks> batch) {
   return owner_.Detach(ImportImage(std::move(batch), ImportFilter::kIntact));
 }
 
+Task<Status> BlockTransfer::WriteMatchingBlocks(ImageBlocks blocks) {
+  return owner_.Detach(ImportMatchingBlocks(std::move(blocks)));
+}
+
 Task<Status> BlockTransfer::WriteHoles(ImageBlocks blocks) {
   return owner_.Detach(ImportImage({std::move(blocks)}, ImportFilter::kHoles));
 }
@@ -237,6 +241,18 @@ Task<Status> BlockTransfer::ImportImage(std::vector<ImageBlocks> batch, ImportFi
       next.copy_offset = std::max(next.copy_offset, blocks.range.end());
     }
   }
+  co_return co_await metadata_.SaveNext(/*is_requested=*/true);
+}
+
+Task<Status> BlockTransfer::ImportMatchingBlocks(ImageBlocks blocks) {
+  CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<ImportedRun> candidates,
+                            co_await DecodeBlocks(context_.images.scheduler, blocks));
+  const ReplicaImage::Lock lock = co_await image_.AcquireLock();
+  CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
+  const std::vector<ImportedRun> runs = co_await restorer_.SelectMatchingBlocks(candidates);
+  if (runs.empty()) co_return Status();
+  CLEAT_COVER("store_repaired_by_checksum");
+  CLEAT_CO_RETURN_IF_ERROR(co_await WriteRuns(runs, /*omits_data=*/false, UpdateMode::kInPlace));
   co_return co_await metadata_.SaveNext(/*is_requested=*/true);
 }
 

@@ -58,6 +58,9 @@ class BlockTransfer {
   // As WriteImageBatch, without the damaged blocks that have no good local copy. It advances no
   // copy.
   Task<Status> WriteIntactBlocks(std::vector<ImageBlocks> batch);
+  // V7. Restores each damaged block whose expected checksum one of `blocks` matches, whatever their
+  // age.
+  Task<Status> WriteMatchingBlocks(ImageBlocks blocks);
   // As WriteImage for the holes of `blocks` alone. It needs no disk space, and advances no copy.
   Task<Status> WriteHoles(ImageBlocks blocks);
   // Replaces the damaged or different blocks of snapshot `id`. Fails with kNotFound if the replica
@@ -89,6 +92,7 @@ class BlockTransfer {
   Status CheckAge(const ImageBlocks& blocks) const;
   Task<Status> SetCopyTarget(std::optional<Checkpoint> target);
   Task<Status> ImportImage(std::vector<ImageBlocks> batch, ImportFilter filter);
+  Task<Status> ImportMatchingBlocks(ImageBlocks blocks);
   Task<Status> WriteRuns(const std::vector<ImportedRun>& runs, bool omits_data, UpdateMode mode);
   Task<Status> InstallCopyTarget();
 

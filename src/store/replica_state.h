@@ -75,7 +75,7 @@ struct ReplicaHints {
   // When the last scrub ended, or else when the replica was first used, in Unix nanoseconds. A
   // negative value is the complement of the ImageOrigins, and makes the scrub due.
   int64_t scrub_time = 0;
-  uint64_t scrub_offset = 0;  // Everything below it has been digested since then.
+  uint64_t scrub_offset = 0;  // Everything below it has been scrubbed since then.
 };
 
 }  // namespace cleat

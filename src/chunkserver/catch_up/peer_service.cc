@@ -234,22 +234,20 @@ Response<DigestResponse> ServeDigest(Replica& replica, Packet<DigestRequest> pac
   const auto snapshot = ConsumeStruct<SnapshotSelector>(trailer).value_or(SnapshotSelector());
   CLEAT_CO_ASSIGN_OR_RETURN(const RangeDigest digest,
                             co_await StartDigest(replica, request, snapshot));
-  const ReplicaHints hints = replica.GetStored().GetHints();
-  if (snapshot.id == 0 && snapshot.base_id == 0 && !hints.IsUnverified())
-    replica.RecordDigest(digest.range);
   std::string payload(
       ViewBytes(DigestDetails{digest.digest, digest.has_read_error, digest.has_recent_read_error}));
   payload += ViewBytes(replica.GetState().frozen_id);
-  payload += ViewBytes(hints.GetOrigins(digest.range));
+  payload += ViewBytes(replica.GetStored().GetHints().GetOrigins(digest.range));
   co_return Packet<DigestResponse>{
       .body = {digest.range},
       .payload = Buffer::CopyFrom(payload),
       .trailer = Buffer::CopyFrom(ViewArrayBytes<ByteRange>(digest.corrupt_ranges))};
 }
 
-Response<Empty> ServeMarkVerified(Replica& replica, Packet<MarkVerifiedRequest> request) {
+Response<Empty> ServeMarkScrubbed(Replica& replica, Packet<MarkScrubbedRequest> request) {
   CLEAT_CO_RETURN_IF_ERROR(CheckBlockRange(request.body.range));
-  replica.RecordDigest(request.body.range);
+  if (request.body.is_equal != 0 || !replica.GetStored().GetHints().IsUnverified())
+    replica.RecordScrubStep(request.body.range);
   co_return Packet<Empty>{};
 }
 

@@ -22,7 +22,7 @@ Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageReques
                                                DamagePolicy policy, SnapshotId frozen_id);
 Response<Empty> ServeRepair(Replica& replica, Packet<RepairRequest> request);
 Response<DigestResponse> ServeDigest(Replica& replica, Packet<DigestRequest> request);
-Response<Empty> ServeMarkVerified(Replica& replica, Packet<MarkVerifiedRequest> request);
+Response<Empty> ServeMarkScrubbed(Replica& replica, Packet<MarkScrubbedRequest> request);
 Response<Empty> ServeListDamage(Replica& replica, Packet<ListDamageRequest> request);
 
 // The client side of kFetch and kReadImage: validates what the source sent.

@@ -47,6 +47,8 @@ Task<proto::CloneReplicasResponse> CloneReplicas(Runtime& runtime, Store& store,
     replica.set_chunk_index(source.chunk_index());
     replica.set_replica_id(clone->GetState().replica_id.value);
     replica.set_checkpoint_seq(clone->GetState().checkpoint_seq);
+    replica.set_allocated_bytes(clone->GetState().allocated_bytes +
+                                clone->GetState().layer_table_bytes);
   }
   co_return response;
 }

@@ -51,8 +51,11 @@ Task<Status> BlockRepairer::CopyFromSources(size_t target, const RangeDigest& da
       ++absent_count;
     }
   }
-  if (!ranges.IsEmpty() && failure.ok() && !members_.IsSnapshotSelected()) {
-    failure = co_await MergeFragments(target, ranges);
+  if (!ranges.IsEmpty() && failure.ok()) failure = co_await MergeFragments(target, ranges);
+  for (size_t source = 1; source < kReplicaCount && target == 0; ++source) {
+    if (ranges.IsEmpty() || members_.IsAvailable(source) || members_.IsSnapshotSelected()) continue;
+    // After a failure, the voter still counts as absent.
+    std::ignore = co_await CopyMatchingBlocks(group_.GetVoters()[source - 1], ranges);
   }
   if (ranges.IsEmpty()) {
     CLEAT_COVER("blocks_repaired");
@@ -126,17 +129,60 @@ Task<Status> BlockRepairer::MergeFragments(size_t target, RangeSet& ranges) {
                                                       &ranges);
       if (image.status().code() == StatusCode::kCorruptData) break;
       CLEAT_CO_RETURN_IF_ERROR(image);
-      CLEAT_CO_ASSIGN_OR_RETURN(
-          const RangeDigest digest,
-          co_await members_.ComputeDigest(target, image->body.range, kCopyStepBytes));
-      ranges.Erase(digest.range);
-      for (const ByteRange corrupt : digest.corrupt_ranges) ranges.Insert(corrupt);
-      rest = ByteRange::FromBounds(digest.range.end(), rest.end());
+      CLEAT_CO_ASSIGN_OR_RETURN(const uint64_t end,
+                                co_await UpdateDamage(target, image->body.range, ranges));
+      rest = ByteRange::FromBounds(end, rest.end());
     }
   }
   if (ranges.IsEmpty() || replica_.GetState().image_valid_at == image_valid_at) co_return Status();
   co_return Status(StatusCode::kUnavailable,
                    "a damaged record may hide the merged bytes until its checkpoint");
+}
+
+Task<Status> BlockRepairer::CopyMatchingBlocks(ReplicaGroup::Link voter, RangeSet& ranges) {
+  ShardContext& context = replica_.GetContext();
+  // Its image, and then that with the records that it knows to be stable.
+  std::vector<Seq> seqs(1, 0);
+  if (const StatusMessage& status = voter->GetStatus();
+      voter->HasStarted() && status.is_copying == 0 && status.is_partial == 0) {
+    seqs.push_back(std::min(status.stable_seq, status.contiguous_seq));
+  }
+  for (const Seq seq : seqs) {
+    if (ranges.IsEmpty()) break;
+    for (ByteRange rest = GetBounds(ranges); !rest.empty();) {
+      if (!voter->IsResponsive(context.Now())) co_return Status(StatusCode::kUnavailable);
+      const ReadImageRequest request{.address = voter->GetAddress(),
+                                     .range = rest,
+                                     .min_checkpoint_seq = seq,
+                                     .includes_unchanged = 1,
+                                     .includes_damage = 1,
+                                     .max_read_bytes = kCopyStepBytes};
+      CLEAT_CO_ASSIGN_OR_RETURN(
+          const Packet<ImageHeader> image,
+          co_await context.rpc.Call(
+              voter->GetChannel(Lane::kRepair), kReadImage,
+              {.body = request, .trailer = EncodeReceiverState({}, kMaxSnapshotId)},
+              kStallTimeout + 4 * voter->GetDiskLatency()));
+      CLEAT_CO_ASSIGN_OR_RETURN(const ImageBlocks blocks,
+                                DecodeImage(image.body, image.payload, image.trailer.view()));
+      if (blocks.range.offset != rest.offset) co_return Status(StatusCode::kInvalidArgument);
+      CLEAT_CO_RETURN_IF_ERROR(co_await replica_.ChangeImage(
+          [&](BlockTransfer& transfer) { return transfer.WriteMatchingBlocks(blocks); }));
+      CLEAT_CO_ASSIGN_OR_RETURN(const uint64_t end,
+                                co_await UpdateDamage(0, blocks.range.Intersect(rest), ranges));
+      rest = ByteRange::FromBounds(end, rest.end());
+    }
+  }
+  co_return Status();
+}
+
+Task<Result<uint64_t>> BlockRepairer::UpdateDamage(size_t target, ByteRange range,
+                                                   RangeSet& ranges) {
+  CLEAT_CO_ASSIGN_OR_RETURN(const RangeDigest digest,
+                            co_await members_.ComputeDigest(target, range, kCopyStepBytes));
+  ranges.Erase(digest.range);
+  for (const ByteRange corrupt : digest.corrupt_ranges) ranges.Insert(corrupt);
+  co_return digest.range.end();
 }
 
 // Two replicas may agree because one was copied from the other, which had lost a write. Where they

@@ -40,6 +40,11 @@ class BlockRepairer {
                                 bool is_target_unreadable);
   // Removes from `ranges` the blocks of which a source has the bytes that `target` lacks (V5).
   Task<Status> MergeFragments(size_t target, RangeSet& ranges);
+  // V7. Removes from `ranges` the local blocks that a voter which is not in sync can restore.
+  Task<Status> CopyMatchingBlocks(ReplicaGroup::Link voter, RangeSet& ranges);
+  // Updates the part of `ranges` within `range` from a digest of `target`. Returns where that
+  // ended.
+  Task<Result<uint64_t>> UpdateDamage(size_t target, ByteRange range, RangeSet& ranges);
 
   Replica& replica_;
   const ReplicaGroup& group_;

@@ -50,7 +50,7 @@ Task<Semaphore::Permit> MemberAccess::HoldCheckpoints(SnapshotSelector snapshot)
 }
 
 Task<Semaphore::Permit> MemberAccess::HoldCheckpointsOutsideScrub(SnapshotId snapshot_id) {
-  // ServeDigest records no progress for a base without a snapshot.
+  // Release 0.3.0 records no progress for a base without a snapshot.
   Semaphore::Permit hold = co_await HoldCheckpoints({snapshot_id, SnapshotId{snapshot_id == 0}});
   LowerCheckpointLimitToStableSeq();
   co_return hold;
@@ -91,8 +91,12 @@ Task<Result<std::vector<ByteRange>>> MemberAccess::ListDamage(size_t index) {
   co_return ranges;
 }
 
-Task<Status> MemberAccess::MarkVerified(size_t index, ByteRange range) {
-  co_return (co_await Call(index, kMarkVerified, ServeMarkVerified, {{{}, range}})).status();
+Task<> MemberAccess::MarkScrubbed(ByteRange range, bool is_equal) {
+  std::array<Response<Empty>, kReplicaCount> calls;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    calls[index] = Call(index, kMarkScrubbed, ServeMarkScrubbed, {{{}, range, is_equal}});
+  }
+  for (const Response<Empty>& call : calls) co_await call.WaitUntilDone();
 }
 
 Task<Result<RangeDigest>> MemberAccess::ComputeDigest(size_t index, ByteRange range,

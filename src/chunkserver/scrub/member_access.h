@@ -34,8 +34,8 @@ class MemberAccess {
   bool IsAvailable(size_t index) const;
   std::string DescribeReplica(size_t index) const;
   Task<Result<std::vector<ByteRange>>> ListDamage(size_t index);
-  // V6. All replicas are equal in `range`.
-  Task<Status> MarkVerified(size_t index, ByteRange range);
+  // Lets each replica record the step. One that misses it repeats the step if it becomes primary.
+  Task<> MarkScrubbed(ByteRange range, bool is_equal);
 
   // The remaining methods require the permit of HoldCheckpoints.
   void LowerCheckpointLimitToStableSeq() {

@@ -58,19 +58,15 @@ Task<Result<Verifier::Step>> Verifier::VerifyStep(uint64_t offset, uint64_t max_
     CLEAT_CO_ASSIGN_OR_RETURN(step, co_await CompareLayers(snapshots, range, max_read_bytes));
   }
   // V6. A snapshot that was not listed may keep an outdated block that is overwritten by now.
-  if (step.may_have_difference || last_listed_id < members_.GetLatestSnapshotId()) co_return step;
-  for (size_t index = 0; index < kReplicaCount; ++index) {
-    if (!step.unverified_members[index]) continue;
-    // After a failure, that replica's next scrub resumes here.
-    std::ignore =
-        co_await members_.MarkVerified(index, ByteRange::FromBounds(offset, step.next_offset));
-  }
+  const bool is_equal =
+      !step.may_have_difference && last_listed_id >= members_.GetLatestSnapshotId();
+  co_await members_.MarkScrubbed(ByteRange::FromBounds(offset, step.next_offset), is_equal);
   co_return step;
 }
 
 Task<Result<Verifier::Step>> Verifier::CompareLayers(std::vector<SnapshotSelector> snapshots,
                                                      ByteRange range, uint64_t max_read_bytes) {
-  snapshots.emplace_back();  // The present contents are last, as their digest records the progress.
+  snapshots.emplace_back();  // Last, as release 0.3.0 takes that digest for the end of the step.
   Step step{.next_offset = range.end()};
   for (const SnapshotSelector snapshot : snapshots) {
     for (ByteRange rest = range; !rest.empty();) {
@@ -83,7 +79,6 @@ Task<Result<Verifier::Step>> Verifier::CompareLayers(std::vector<SnapshotSelecto
       std::ranges::copy(part->findings, std::back_inserter(step.findings));
       step.read_bytes += part->read_bytes;
       step.may_have_difference |= part->may_have_difference;
-      step.unverified_members |= part->unverified_members;
       rest = ByteRange::FromBounds(part->next_offset, rest.end());
     }
   }
@@ -101,15 +96,17 @@ Task<Result<Verifier::Step>> Verifier::CompareRange(SnapshotSelector snapshot, B
   // A snapshot's digest is zero if nothing has changed.
   const bool is_unchanged = snapshot.id != 0 && digests[0].digest == 0;
   Step step{.next_offset = range.end(), .read_bytes = is_unchanged ? kBlockBytes : max_read_bytes};
-  for (size_t index = 0; index < kReplicaCount; ++index) {
-    step.unverified_members[index] = !digests[index].origins.IsEmpty();
-  }
+  const bool has_origins = std::ranges::any_of(
+      digests, [](const RangeDigest& digest) { return !digest.origins.IsEmpty(); });
   step.findings = co_await RepairDamage(digests);
   hold.reset();
   const bool has_damage = !step.findings.empty();
   Difference difference = Difference::kNone;
-  if (has_damage ? step.unverified_members.any() : HasIntactDifference(digests)) {
-    CLEAT_CO_ASSIGN_OR_RETURN(difference, co_await RepairDifferences(snapshot.id, range));
+  if (has_damage ? has_origins : HasIntactDifference(digests)) {
+    const Result<Difference> outcome = co_await RepairDifferences(snapshot.id, range);
+    // Without a known difference, a failure is only that of the step.
+    if (has_damage || members_.IsDeleted(snapshot)) CLEAT_CO_RETURN_IF_ERROR(outcome);
+    difference = outcome.ok() ? *outcome : Difference::kUnrepaired;
   }
   step.may_have_difference = difference == Difference::kUnrepaired;
   if (difference != Difference::kNone) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <optional>
 #include <string>
 #include <vector>
@@ -32,7 +31,6 @@ class Verifier {
     std::vector<std::string> findings;
     uint64_t read_bytes = 0;           // An estimate, for each replica.
     bool may_have_difference = false;  // Between intact blocks, after all repairs.
-    std::bitset<kReplicaCount> unverified_members;
   };
 
   Verifier(Replica& replica, MemberAccess& members, BlockRepairer& blocks)

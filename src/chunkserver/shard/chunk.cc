@@ -105,9 +105,9 @@ void Chunk::HandleListDamage(Packet<ListDamageRequest> request, Responder respon
   ServeInEpoch(epoch, std::move(request), std::move(responder), ServeListDamage);
 }
 
-void Chunk::HandleMarkVerified(Packet<MarkVerifiedRequest> request, Responder responder) {
+void Chunk::HandleMarkScrubbed(Packet<MarkScrubbedRequest> request, Responder responder) {
   const Epoch epoch = request.body.address.epoch;
-  ServeInEpoch(epoch, std::move(request), std::move(responder), ServeMarkVerified);
+  ServeInEpoch(epoch, std::move(request), std::move(responder), ServeMarkScrubbed);
 }
 
 void Chunk::StopLowerEpochs() {

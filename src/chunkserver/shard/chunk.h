@@ -38,7 +38,7 @@ class Chunk {
   void HandleRepair(Packet<RepairRequest> request, Responder responder);
   void HandleDigest(Packet<DigestRequest> request, Responder responder);
   void HandleListDamage(Packet<ListDamageRequest> request, Responder responder);
-  void HandleMarkVerified(Packet<MarkVerifiedRequest> request, Responder responder);
+  void HandleMarkScrubbed(Packet<MarkScrubbedRequest> request, Responder responder);
 
  private:
   void StopLowerEpochs();

@@ -55,7 +55,7 @@ Duration Replica::GetScrubDelay() const {
   return std::max(interval - since_phase - (now - last_time), Duration());
 }
 
-void Replica::RecordDigest(ByteRange range) {
+void Replica::RecordScrubStep(ByteRange range) {
   ReplicaHints hints = stored_->GetHints();
   if (range.offset > hints.scrub_offset) return;
   hints.scrub_offset = std::max(hints.scrub_offset, range.end());

@@ -61,8 +61,8 @@ class Replica {
   // result is zero if no scrub has ended since that phase last passed.
   Duration GetScrubDelay() const;
   uint64_t GetScrubOffset() const { return stored_->GetHints().scrub_offset; }
-  // Every replica sees the digests of a scrub, so a later primary can continue it.
-  void RecordDigest(ByteRange range);
+  // Every replica learns of the steps of a scrub, so a later primary can continue it.
+  void RecordScrubStep(ByteRange range);
 
   // The grants that it has released because it lags, since it last started an epoch (P5).
   int GetDeclinedGrantCount() const { return declined_grant_count_; }

@@ -339,7 +339,7 @@ class Shard final : public ShardControl {
     RouteToReplica(kRepair, &Chunk::HandleRepair);
     RouteToReplica(kDigest, &Chunk::HandleDigest);
     RouteToReplica(kListDamage, &Chunk::HandleListDamage);
-    RouteToReplica(kMarkVerified, &Chunk::HandleMarkVerified);
+    RouteToReplica(kMarkScrubbed, &Chunk::HandleMarkScrubbed);
   }
 
   void RouteAppend(const std::shared_ptr<Channel>& channel, Packet<AppendMessage>&& message) {

@@ -47,6 +47,7 @@ struct NodeSession {
   Instant answered_at = Instant::min();  // Its last answer in QueryPeerPositions.
   Instant probed_at = Instant::min();
   proto::NodeStats stats;
+  int64_t allocated_bytes_at_stats = 0;    // The node's usage when `stats` arrived.
   absl::btree_set<NodeId> withdrawn_from;  // Peers whose support from this node has expired (L4).
   Instant withdrawals_changed_at;
   absl::btree_set<ReplicaId> lost_replicas;

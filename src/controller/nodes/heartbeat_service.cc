@@ -117,6 +117,7 @@ void ApplyStats(LeaderContext& context, NodeState& node, proto::NodeStats stats)
   }
   RaisePositions(node.positions, stats.positions());
   node.session.stats = std::move(stats);
+  node.session.allocated_bytes_at_stats = node.usage.allocated_bytes;
 }
 
 void ApplyWithdrawals(LeaderContext& context, NodeState& node,

@@ -134,6 +134,7 @@ bool CloneCreator::HasSpaceForCopies(const NodeState& node) {
   // A node that is full already has nothing to lose, and may soon have space.
   if (!is_new || stats.total_bytes() == 0 || node.IsFull()) return entry->second;
   uint64_t needed_bytes = stats.low_space_bytes();
+  uint64_t awaited_bytes = 0;
   for (const auto& [id, chunk] : node.chunks) {
     const auto members = std::span(chunk->record.replicas).first(kReplicaCount);
     const auto own = std::ranges::find(members, node.id, &ReplicaRecord::node);
@@ -141,9 +142,13 @@ bool CloneCreator::HasSpaceForCopies(const NodeState& node) {
     const bool awaits_copy = !own->IsCloned() && own->disk == node.GetDisk() &&
                              std::ranges::any_of(members, &ReplicaRecord::IsCloned) &&
                              !IsReplicaInSync(*chunk, static_cast<uint8_t>(own - members.begin()));
-    if (awaits_copy) needed_bytes += chunk->allocated_bytes;
+    if (awaits_copy) awaited_bytes += chunk->allocated_bytes;
     if (id.volume.value == source_.volume_id()) needed_bytes += chunk->allocated_bytes;
   }
+  // Its free space does not reflect what its chunks have gained since it was reported.
+  const int64_t growth_bytes = node.usage.allocated_bytes - node.session.allocated_bytes_at_stats;
+  needed_bytes +=
+      std::max(awaited_bytes, static_cast<uint64_t>(std::max<int64_t>(growth_bytes, 0)));
   return entry->second = stats.available_bytes() >= needed_bytes;
 }
 
@@ -187,7 +192,14 @@ Task<> CloneCreator::CallNode(const NodeState& node, proto::CloneReplicasRequest
   if (!response->body.failure().empty()) {
     last_failure_ = fmt::format("node {}: {}", node.record.name(), response->body.failure());
   }
+  VolumeState* const source = context_.state.FindVolume({source_.volume_id()});
   for (const auto& replica : response->body.replicas()) {
+    // The primary may not have reported the last writes yet.
+    if (source != nullptr && replica.chunk_index() < source->chunks.size()) {
+      ChunkState& chunk = source->chunks[replica.chunk_index()];
+      const uint64_t clone_bytes = std::min(replica.allocated_bytes(), 2 * kChunkBytes);
+      context_.state.SetAllocatedBytes(chunk, std::max(chunk.allocated_bytes, clone_bytes));
+    }
     replicas_[{replica.chunk_index(), node.id}] = {
         {replica.replica_id()}, disk, replica.checkpoint_seq()};
     progress_time_ = context_.Now();

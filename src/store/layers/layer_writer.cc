@@ -11,6 +11,32 @@
 #include "store/replica/replica_image.h"
 
 namespace cleat {
+namespace {
+
+// A snapshot never changes, so each intact byte of any replica is right. Returns nothing unless the
+// fragments of `run` have a byte that `view` lacks.
+Task<std::optional<ImportedRun>> MergeSnapshotFragments(const ChunkView& view, ImportedRun run) {
+  const Result<BlockFragments> local = co_await view.ReadFragments(run.range.offset);
+  if (!local.ok()) co_return std::nullopt;
+  const auto merged = std::make_shared<BlockFragments>(*local);
+  for (const ByteRange missing : local->ListMissingRanges()) {
+    for (const ByteRange intact : run.fragments->ListIntactRanges()) {
+      if (!intact.Overlaps(missing)) continue;
+      const ByteRange part = intact.Intersect(missing);
+      merged->SetBytes(part.offset, run.fragments->ViewBlock().substr(
+                                        part.offset - run.range.offset, part.length));
+    }
+  }
+  if (merged->intact_bits == local->intact_bits) co_return std::nullopt;
+  if (merged->ListMissingRanges().empty()) {
+    co_return ImportedRun{{run.range, run.seq, /*has_data=*/true},
+                          Buffer::CopyFrom(merged->ViewBlock())};
+  }
+  run.fragments = merged;
+  co_return run;
+}
+
+}  // namespace
 
 LayerWriter::LayerWriter(const ReplicaParts& parts, SlotReclaimer& reclaimer)
     : context_(parts.context),
@@ -202,6 +228,12 @@ Task<Status> LayerWriter::RepairSnapshot(SnapshotId id, ImageBlocks blocks) {
   const ChunkView view = image_.MakeLayerView(*layer, {WorkClass::kRepair});
   std::map<LayerNumber, std::vector<ImportedRun>> repairs;
   for (const ImportedRun& run : runs) {
+    if (run.fragments) {
+      if (const std::optional<ImportedRun> merged = co_await MergeSnapshotFragments(view, run)) {
+        const Image* owner = co_await image.FindBlockOwner(run.range.offset);
+        repairs[owner->GetNumber()].push_back(*merged);
+      }
+    }
     if (run.is_damaged) continue;
     for (uint64_t offset = run.range.offset; offset < run.range.end(); offset += kBlockBytes) {
       if (!image.IsSpanMapped(offset)) continue;  // A shared layer cannot map another span.

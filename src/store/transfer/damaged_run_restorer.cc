@@ -108,6 +108,31 @@ Task<Status> DamagedRunRestorer::RestoreDamagedRuns(std::vector<ImportedRun>& ru
   co_return co_await reads.Drain();
 }
 
+Task<std::vector<ImportedRun>> DamagedRunRestorer::SelectMatchingBlocks(
+    const std::vector<ImportedRun>& candidates) {
+  const OperationBarrier::Token token = image_.BeginRead();
+  std::shared_ptr<const CheckpointOverlay> overlay = image_.GetApplying();
+  if (!overlay) overlay = std::make_shared<CheckpointOverlay>();
+  const ChunkView view = image_.MakeView(overlay->extents, {WorkClass::kRepair});
+  std::vector<ImportedRun> matches;
+  for (const ImportedRun& run : candidates) {
+    if (!run.has_data || run.is_damaged) continue;
+    for (uint64_t offset = run.range.offset; offset < run.range.end(); offset += kBlockBytes) {
+      const ByteRange block{offset, kBlockBytes};
+      if (!damage_.GetRanges().Contains(block)) continue;
+      const Result<VerifiedBytes> local = co_await view.Read(block);
+      if (!local.ok() || local->corrupt_ranges.empty()) continue;
+      const std::optional<ExpectedChecksum> expected = co_await view.FindExpectedChecksum(offset);
+      const Buffer data = run.data.Slice(offset - run.range.offset, kBlockBytes);
+      if (!expected || expected->is_verified == 0) continue;
+      // With seq zero, the block keeps its own.
+      if (expected->GetChecksum().Matches(data.view(), offset))
+        matches.push_back({{block, /*seq=*/0, /*has_data=*/true}, data});
+    }
+  }
+  co_return matches;
+}
+
 Task<Status> DamagedRunRestorer::CheckHasNoIntactData(const ImportedRun& imported,
                                                       const ExtentMap& records, DamageScope scope) {
   const ByteRange range = imported.range;

@@ -21,6 +21,8 @@ class DamagedRunRestorer {
   Task<Status> RestoreDamagedRuns(std::vector<ImportedRun>& runs, std::optional<DamageScope> scope);
   // A partial replica needs no checksum for a block that its records through `valid_at` cover (V4).
   Task<> RestoreLoggedBlocks(std::vector<ImportedRun>& runs, Seq valid_at);
+  // Returns the blocks of `candidates` that are damaged here, and have the expected checksum.
+  Task<std::vector<ImportedRun>> SelectMatchingBlocks(const std::vector<ImportedRun>& candidates);
 
  private:
   Task<Status> RestoreDamagedRun(ImportedRun& run, const ExtentMap& records);

@@ -134,6 +134,33 @@ TEST_F(CloneTest, MemberThatWasDownMakesAQuorumAfterAnotherDiskIsLost) {
   CheckClones();
 }
 
+using CloneSpaceTest = ScenarioTest;
+
+// K709. The absent node has space for the source and one copy. No heartbeat follows the writes.
+TEST_F(CloneSpaceTest, AbsentMemberOfJustWrittenSourceKeepsFreeSpace) {
+  constexpr size_t kCellCount = 64;
+  StartCluster({.store = {.log_bytes = 2 * kMiB}}, kCellCount, 64 * kKiB);
+  Node& backup = *FindBackups()[0];
+  SimulatedDrive& drive = backup.machine.GetDrive();
+  drive.GetOptions().capacity_bytes = drive.GetUsedBytes() + 12 * kMiB;
+  simulation.RunFor(5s);
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  backup.machine.CrashProcesses();
+  for (size_t cell = 0; cell < kCellCount; ++cell) {
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({cell, cell + 1}))));
+  }
+  SnapshotWorkload snapshots(*cluster, *volume);
+  CloneWorkload clones(*cluster, *volume, snapshots);
+  const SnapshotId id = *cluster->RunTask(snapshots.CreateSnapshot());
+  ASSERT_TRUE(IsOk(cluster->RunTask(snapshots.CheckSnapshot(id))));
+  for (int count = 0; count < 4; ++count) {
+    ASSERT_TRUE(IsOk(cluster->RunTask(clones.CloneSnapshot(id)).status()));
+  }
+  cluster->StartNode(backup);
+  simulation.RunFor(30s);
+  EXPECT_GE(drive.GetOptions().capacity_bytes - drive.GetUsedBytes(), 2 * kMiB);
+}
+
 TEST_F(CloneTest, NewLeaderCompletesAClone) {
   Task<Result<Clone*>> creation = StartUnfinishedClone({&FindPrimary()});
   RestartNodes(NodeKind::kController);

@@ -1095,7 +1095,7 @@ TEST_F(DamagedPrimaryTest, OverwriteLetsTheRolledBackMemberRepairAll) {
 }
 
 // K279.
-TEST_F(DamageTest, DISABLED_FullMemberWithTheLastGoodCopyServesARead) {
+TEST_F(DamageTest, FullMemberWithTheLastGoodCopyServesARead) {
   constexpr size_t kLargeCellCount = 512;
   StartWithWriter(MakeSmallLogOptions(), kLargeCellCount);
   WriteCells();
@@ -1109,8 +1109,22 @@ TEST_F(DamageTest, DISABLED_FullMemberWithTheLastGoodCopyServesARead) {
   EXPECT_TRUE(IsOk(status)) << "the read waited for free space";
 }
 
+TEST_F(DamageTest, OutdatedBlockOfFullMemberRepairsNothing) {
+  constexpr size_t kLargeCellCount = 512;
+  StartWithWriter(MakeSmallLogOptions(), kLargeCellCount);
+  WriteCells();
+  SimulatedDrive& drive = second_backup_->machine.GetDrive();
+  drive.GetOptions().capacity_bytes = drive.GetUsedBytes();
+  for (size_t cell = kCellCount; cell < kLargeCellCount; ++cell) ASSERT_TRUE(IsOk(WriteCell(cell)));
+  WriteCells();
+  FillLogs();
+  volume->may_have_bit_rot = true;
+  for (Node* node : {primary_, first_backup_}) CorruptBlock(*node);
+  EXPECT_FALSE(ReadCell(kDamagedCell, 15s).ok());
+}
+
 // K251.
-TEST_F(DamagedPrimaryTest, DISABLED_RolledBackAndPartialMembersRepairAll) {
+TEST_F(DamagedPrimaryTest, RolledBackAndPartialMembersRepairAll) {
   PrepareMembers(/*rolls_back_second_backup=*/true);
   StartNodes({second_backup_});
   EXPECT_TRUE(IsOk(ReadCell(kDamagedCell))) << "the damaged block was not repaired";

@@ -1,5 +1,7 @@
 // The schedule of scrubs.
 
+#include "chunkserver/peer_messages.h"
+#include "simulation/harness/message_decoding.h"
 #include "simulation/scenarios/scenario_test.h"
 
 namespace cleat {
@@ -30,6 +32,36 @@ TEST_F(ScrubTest, ScrubContinuesAcrossPrimaryChanges) {
   }
   // It finds the block only if that has been repaired.
   EXPECT_EQ(CorruptImageBlocks(drive, last_block), 1);
+}
+
+class FailedScrubStepTest : public ScenarioTest, public testing::WithParamInterface<size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(, FailedScrubStepTest, testing::Values(0, 1));
+
+// K973. The parameter selects the damaged backup, which gets no digest before the primary crashes.
+TEST_P(FailedScrubStepTest, NextPrimaryRepeatsIt) {
+  StartCluster({.shard = {.scrub_interval = 200s}}, /*cell_count=*/1, kBlockBytes);
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 1}))));
+  const std::string block = cluster->RunTask(writer.ReadAll())->back();
+  simulation.RunFor(1s);
+  Node& backup = *FindBackups()[GetParam()];
+  ASSERT_EQ(CorruptImageBlocks(backup.machine.GetDrive(), block), 1);
+  bool has_dropped = false;
+  cluster->SetMessageFilter([&](const NetworkPort&, const NetworkPort& to, const Message& message) {
+    if (!MatchMessage(message, kDigest) || cluster->FindNode(to.machine) != &backup)
+      return FilterAction::kDeliver;
+    has_dropped = true;
+    return FilterAction::kDrop;
+  });
+  ASSERT_TRUE(cluster->RunUntil([&] { return has_dropped; }, 250s));
+  simulation.RunFor(100ms);
+  Node& primary = FindPrimary();
+  primary.machine.CrashProcesses();
+  cluster->SetMessageFilter(nullptr);
+  cluster->StartNode(primary);
+  simulation.RunFor(30s);
+  EXPECT_EQ(CorruptImageBlocks(backup.machine.GetDrive(), block), 1);
 }
 
 }  // namespace

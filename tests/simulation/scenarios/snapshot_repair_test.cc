@@ -64,6 +64,35 @@ TEST_F(SnapshotRepairTest, ScrubRepairsBackupThatDiffersWithValidChecksums) {
   EXPECT_TRUE(CorruptFrozenBlock(backup)) << "the snapshot's replicas still differ";
 }
 
+// K510. The last cell of the block is lost on all members, and the first only on the primary.
+TEST_F(SnapshotRepairTest, RepairCombinesFragments) {
+  StartCluster({.shard = {.scrub_interval = 10s}}, /*cell_count=*/4, kKiB);
+  snapshots_.emplace(*cluster, *volume);
+  volume->may_have_bit_rot = true;
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 4}))));
+  frozen_block_ = cluster->RunTask(writer.ReadAll())->back();
+  simulation.RunFor(2s);
+  for (Node* member : FindMembers()) ASSERT_TRUE(CorruptFrozenBlock(*member));
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 3}))));
+  const SnapshotId id = *cluster->RunTask(snapshots_->CreateSnapshot());
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 4}))));
+  simulation.RunFor(2s);
+  const auto handle = *cluster->RunTask(snapshots_->OpenSnapshot(id));
+  const auto read_cells = [&] { return cluster->RunTask(handle->Read({0, 3 * kKiB}, 10s)); };
+  const Result<Buffer> expected = read_cells();
+  ASSERT_TRUE(IsOk(expected.status()));
+  for (const std::string& name : ListImageNames(FindPrimary())) {
+    if (name.ends_with(".1.image")) continue;  // The head.
+    FindPrimary().machine.GetDrive().CorruptByte(name,
+                                                 GetFileOffset(100, BlockState::kPrimarySlot));
+  }
+  simulation.RunFor(30s);
+  const Result<Buffer> repaired = read_cells();
+  ASSERT_TRUE(IsOk(repaired.status()));
+  EXPECT_EQ(repaired->view(), expected->view());
+}
+
 TEST_F(SnapshotRepairTest, ReadWaitsForRepairOfPrimary) {
   StartWithSnapshots(/*scrub_interval=*/1000h);
   Node& primary = FindPrimary();
