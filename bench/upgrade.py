@@ -71,11 +71,16 @@ class Upgrade:
 
     def check_old_controller_refuses(self) -> None:
         names = [name for name, node in self.nodes.items() if node["role"] == "controller"]
-        for name in names:
-            self.new.stop_node(name, signal.SIGTERM)
+        self.new.stop_node(names[0], signal.SIGTERM)
+        self.new.wait_until_healthy()
         log = Path(self.nodes[names[0]]["log"])
         log_size = len(log.read_text())
         self.old.start_node(names[0])
+        wait_until(lambda: any(f"{names[0]} cannot lead" in warning
+                               for warning in self.new.query_json("status")["warnings"]),
+                   "the status names the release's standby (K955)", timeout_s=60)
+        for name in names[1:]:
+            self.new.stop_node(name, signal.SIGTERM)
         wait_until(lambda: bool(re.search("cannot lead: .*format version",
                                           log.read_text()[log_size:])),
                    "the release's controller refuses the metadata", timeout_s=60)

@@ -71,6 +71,15 @@ std::vector<std::string> DescribeControlPlane(const std::vector<ControllerProbe>
     if (reporter == nullptr || state.is_leader()) reporter = &state;
   }
   if (reporter == nullptr) return messages;
+  // A standby parses the metadata only when it is elected.
+  for (const auto& [address, response] : probes) {
+    if (response.ok() && reporter->is_leader() && response->body.election_error().empty() &&
+        response->body.metadata_format_version() < reporter->metadata_format_version()) {
+      messages.push_back(
+          fmt::format("controller {} cannot lead: the metadata has format version {}; upgrade it",
+                      response->body.name(), reporter->metadata_format_version()));
+    }
+  }
   for (const std::string& problem : reporter->metadata_problems()) {
     messages.push_back(problem + "; see `journalctl -u etcd` there");
   }

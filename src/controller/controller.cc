@@ -106,6 +106,7 @@ class ElectedController final : public Controller {
     proto::ControllerState state;
     state.set_name(options_.name);
     state.set_is_leader(IsLeader());
+    state.set_metadata_format_version(kMetadataFormatVersion);
     for (std::string& problem : store_.ListProblems())
       state.add_metadata_problems(std::move(problem));
     const std::string holder = "controller " + options_.name;
