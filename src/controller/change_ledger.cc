@@ -21,6 +21,19 @@ proto::ChangeTicket ChangeLedger::IssueTicket() {
   return ticket;
 }
 
+void ChangeLedger::RecordChange(const std::string& subject) {
+  RemoveExpiredEntries();
+  accounts_[0].latest_issue_times[subject] = Duration(IssueTicket().issue_time_ns());
+}
+
+Task<Semaphore::Permit> ChangeLedger::LockSubject(std::string subject) {
+  std::shared_ptr<Semaphore> lock = subject_locks_[subject].lock();
+  if (!lock) subject_locks_[subject] = lock = std::make_shared<Semaphore>(1);
+  Semaphore::Permit permit = co_await lock->Acquire();
+  co_return std::make_shared<std::pair<std::shared_ptr<Semaphore>, Semaphore::Permit>>(
+      std::move(lock), std::move(permit));
+}
+
 Task<> ChangeLedger::ServeAttempt(proto::ChangeTicket ticket, std::string subject,
                                   Responder responder, std::function<Task<Outcome>()> execute) {
   RemoveExpiredEntries();
@@ -103,6 +116,7 @@ void ChangeLedger::RemoveExpiredEntries() {
       return GetTermAge() > entry.second + kMaxTicketTimeout;
     });
   }
+  std::erase_if(subject_locks_, [](const auto& entry) { return entry.second.expired(); });
   std::erase_if(accounts_, [](const auto& entry) {
     return entry.second.commands.empty() && entry.second.latest_issue_times.empty();
   });

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "base/synchronization.h"
 #include "controller/leader_context.h"
 #include "rpc/change_ticket.pb.h"
 
@@ -35,6 +36,10 @@ class ChangeLedger {
   // everything. The Task must keep running while this object exists.
   Task<> ServeAttempt(proto::ChangeTicket ticket, std::string subject, Responder responder,
                       std::function<Task<Outcome>()> execute);
+  // Overtakes the administrators' tickets for `subject`, for a change that has no ticket.
+  void RecordChange(const std::string& subject);
+  // Orders the executions for `subject`: each starts once all earlier permits are destroyed.
+  Task<Semaphore::Permit> LockSubject(std::string subject);
 
  private:
   struct Command {
@@ -58,6 +63,7 @@ class ChangeLedger {
 
   LeaderContext& context_;
   std::map<uint64_t, Account> accounts_;  // By credential ID. Zero for all administrators.
+  std::map<std::string, std::weak_ptr<Semaphore>> subject_locks_;
   Duration last_issue_time_{};
   Instant next_removal_time_ = Instant::min();
 };

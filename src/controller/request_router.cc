@@ -38,9 +38,19 @@ Task<> RespondLater(Responder responder, Task<Result<Response>> task,
   Respond(responder, co_await task);
 }
 
-template <typename Response>
-Task<ChangeLedger::Outcome> ConvertToOutcome(Task<Result<Response>> task,
-                                             [[maybe_unused]] std::shared_ptr<int> slot) {
+// A handler may wait before it stores its change, so the next command for `subject` waits for it.
+template <typename Request, typename Response, typename Handler>
+Task<ChangeLedger::Outcome> ExecuteInOrder(Leader& leader, std::string subject, Handler handler,
+                                           Request request, PeerIdentity peer,
+                                           [[maybe_unused]] std::shared_ptr<int> slot) {
+  Semaphore::Permit lock = co_await leader.GetChangeLedger().LockSubject(std::move(subject));
+  const Task<Result<Response>> task = handler(leader, request, peer);
+  // These store their change first, and then wait for every chunk.
+  if constexpr (std::is_same_v<Request, proto::CreateSnapshotRequest> ||
+                std::is_same_v<Request, proto::DeleteSnapshotRequest> ||
+                std::is_same_v<Request, proto::CloneVolumeRequest>) {
+    lock = nullptr;
+  }
   Result<Response> result = co_await task;
   const bool is_final = !ControllerClient::IsRetryable(result.status());
   co_return ChangeLedger::Outcome{
@@ -48,30 +58,31 @@ Task<ChangeLedger::Outcome> ConvertToOutcome(Task<Result<Response>> task,
       is_final};
 }
 
+std::string FormatSubject(std::string_view kind, std::string_view name) {
+  constexpr size_t kMaxSubjectNameBytes = 256;  // The handler refuses a longer name.
+  return fmt::format("{} {}", kind, name.substr(0, kMaxSubjectNameBytes));
+}
+
 // See ChangeLedger::ServeAttempt.
 template <ChangeRequest Request>
 std::string GetChangeSubject(ClusterState& state, const Request& request) {
-  const auto describe = [](std::string_view kind, std::string_view name) {
-    constexpr size_t kMaxSubjectNameBytes = 256;  // The handler refuses a longer name.
-    return fmt::format("{} {}", kind, name.substr(0, kMaxSubjectNameBytes));
-  };
   if constexpr (std::is_same_v<Request, proto::RestoreRequest>) {
     return {};
   } else if constexpr (std::is_same_v<Request, proto::RevokeCredentialRequest>) {
-    return describe("credential", fmt::to_string(request.credential_id()));
+    return FormatSubject("credential", fmt::to_string(request.credential_id()));
   } else if constexpr (std::is_same_v<Request, proto::DrainNodeRequest> ||
                        std::is_same_v<Request, proto::RemoveNodeRequest> ||
                        std::is_same_v<Request, proto::ReplaceDiskRequest>) {
-    return describe("node", request.name());
+    return FormatSubject("node", request.name());
   } else if constexpr (std::is_same_v<Request, proto::DeleteSnapshotRequest>) {
     const VolumeState* volume = state.FindVolume({request.volume_id()});
-    return describe("volume", volume == nullptr ? "" : volume->record.name());
+    return FormatSubject("volume", volume == nullptr ? "" : volume->record.name());
   } else if constexpr (std::is_same_v<Request, proto::CloneVolumeRequest>) {
-    return describe("volume", request.clone_name());
+    return FormatSubject("volume", request.clone_name());
   } else if constexpr (std::is_same_v<Request, proto::CreateVolumeRequest>) {
-    return describe("volume", request.name());
+    return FormatSubject("volume", request.name());
   } else {
-    return describe("volume", GetVolumeName(request));
+    return FormatSubject("volume", GetVolumeName(request));
   }
 }
 
@@ -187,10 +198,12 @@ class Router {
       if constexpr (ChangeRequest<Request>) {
         // A client of release 0.3.0 sends no ticket.
         if (request.has_ticket() && IsChange(request)) {
+          const std::string subject = GetChangeSubject(leader.GetContext().state, request);
           return leader.AddRequest(leader.GetChangeLedger().ServeAttempt(
-              request.ticket(), GetChangeSubject(leader.GetContext().state, request), responder,
-              [&leader, handler, slot, request, peer = responder.GetPeer()] {
-                return ConvertToOutcome<Response>(handler(leader, request, peer), slot);
+              request.ticket(), subject, responder,
+              [&leader, subject, handler, slot, request, peer = responder.GetPeer()] {
+                return ExecuteInOrder<Request, Response>(leader, subject, handler, request, peer,
+                                                         slot);
               }));
         }
       }
@@ -284,6 +297,11 @@ void ServeNodeMethods(Router& router) {
 void ServeVolumeMethods(Router& router) {
   router.ServeTask(kOpenVolume, [](Leader& leader, const auto& request, const auto& peer) {
     LeaderContext& context = leader.GetContext();
+    // A killed command must not delete or recover what this writer stores.
+    if (request.as_writer() && kWriters.Contains(peer.role) &&
+        FindPermittedVolume(context.state, request.name(), peer).ok()) {
+      leader.GetChangeLedger().RecordChange(FormatSubject("volume", request.name()));
+    }
     return AddClusterIdWhenDone(context,
                                 OpenVolume(context, leader.GetRestoreVerifier(), request, peer));
   });

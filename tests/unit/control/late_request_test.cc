@@ -181,6 +181,40 @@ TEST_F(LateRequestTest, CopyOfAKilledCommandOvertakesNoLaterOne) {
   }
 }
 
+// K953
+TEST_F(LateRequestTest, CopyOfAKilledDeletionFollowsNoWritersOpen) {
+  const proto::ChangeTicket delayed_ticket = GetTicket(1);
+  OpenWriter();
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  proto::DeleteVolumeRequest request;
+  request.set_name("v");
+  request.set_force(true);
+  EXPECT_EQ(SendCopy(kDeleteVolume, request, delayed_ticket).code(), StatusCode::kUnavailable);
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+// K953
+TEST_F(LateRequestTest, RunningRemovalFollowsNoLaterCancellation) {
+  TestNode& node = GetNode("node3");
+  node.process->Pause();
+  proto::RemoveNodeRequest removal;
+  removal.set_name(node.name);
+  *removal.mutable_ticket() = GetTicket(1);
+  const auto killed_call = administrator_->controllers.CallOnce(kRemoveNode, removal, 20s);
+  simulation_.RunFor(50ms);  // The handler now probes the node.
+  ASSERT_TRUE(killed_call.IsRunning());
+  proto::DrainNodeRequest cancellation;
+  cancellation.set_name(node.name);
+  cancellation.set_cancel(true);
+  const Status status = Call(kDrainNode, cancellation).status();
+  simulation_.RunFor(1s);
+  EXPECT_TRUE(killed_call.IsDone());
+  node.process->Resume();
+  simulation_.RunFor(5s);
+  ASSERT_TRUE(status.ok()) << status.message();
+  EXPECT_EQ(DescribeNode(node.name).state(), "up");
+}
+
 TEST_F(LateRequestTest, CopyIsRefusedAfterItsDeadline) {
   const proto::ChangeTicket short_ticket = GetTicket(1, 2s);
   const proto::ChangeTicket long_ticket = GetTicket(2, 24h);
