@@ -7,8 +7,8 @@ namespace cleat {
 namespace {
 
 constexpr Duration kReaderStateSweepInterval = 1s;
-// Every reader has found a new leader by then.
-constexpr Duration kReaderDiscoveryDelay = 3 * kReaderStateInterval;
+// Every state that only an earlier leader has received has expired by then.
+constexpr Duration kReaderDiscoveryDelay = kReaderStateLifetime;
 
 Result<const VolumeState*> FindAccessibleVolume(const LeaderContext& context, VolumeId id,
                                                 const PeerIdentity& peer) {
