@@ -15,6 +15,6 @@
 | `close` waits if its own process has written | Chosen |
 
 **Cost.** Creating small files takes about twice as long, and deleting them four times ([the runs](../filesystem-strict-mount.md#cost)). During an outage, a killed process with unsynced writes cannot exit.
-Letting it would lose them at the next unmount.
+Letting it would lose them at the next unmount (K883, `test_killed_process_exits_during_outage`): the mount gets the same requests whether or not an unmount follows, and its successor then fences it.
 
 **Tests.** `test_unmount_returns_before_sync[mount-namespace]` and `test_closed_files_and_names_need_no_unmount`.

@@ -9,7 +9,8 @@
 **Fix.** The comparison and the wait are deleted. They protected only against a writer of 0.2.0, which the controllers now refuse: every later one stores a zero before it writes behind.
 A snapshot and a clone without a writer count as writing through even with a zero. The wait after a failed open or a metadata restore has ended too.
 
-**Left.** An import of a snapshot with a zero looks like a volume whose writer has died while writing behind. An open with `O_RDWR` fails there with `EROFS` after 5 s, and other calls work.
+**Left.** An import of a snapshot with a zero looks like a volume whose writer has died while writing behind. An open with `O_RDWR` fails there with `EROFS` after 5 s, and other calls work (K897, `test_reader_of_import_opens_file_for_writing`).
+Both volumes have the same bytes and a writer epoch above zero, so only the controller could tell them apart. No fix was attempted.
 
 **Cost.** A writer of 0.2.0 that was open before the controllers' upgrade is not detected.
 

@@ -9,7 +9,7 @@
 **Fix.** `Metadata` keeps the offsets of its last 65,536 truncations and unmappings in memory. After a change of the count, a read repeats only if one of them is below its end,
 if it ends at the end of the file, or if the offsets are unknown, as after a dump. Shrinking truncations are covered too.
 
-**Left.** A read that includes the rewritten unit, or passes the end of the file, still repeats until no such append overlaps it (K851).
+**Left.** A read that includes the rewritten unit, or passes the end of the file, still repeats until no such append overlaps it ([K851](k851-starved-reads-of-end.md)).
 Returning only the unchanged part would look like the end of the file.
 
 **Cost.** Up to 1 MiB of memory for each mount.

@@ -13,3 +13,12 @@
 **Cost.** Such a call waits for its file's writes in progress. Not measured.
 
 **Test.** `SessionPropertyTest.PathChangeFollowsWritesOfKilledProcess`.
+
+**Other leads of that review.**
+
+| Lead | Result |
+| --- | --- |
+| A promotion beside `mkfs --force` | Not found in 200 seeds of `MountTest.PromotionBesideFormatLeavesNoWriterOfErasedFiles`. One atomic discard erases the superblock and both journals before any data |
+| Changes of names in flight across a promotion | No loss by reading: the request has names, which the writer resolves again. A thread that is delayed between its lookup and `FUSE_CREATE` could get `EEXIST` without `O_EXCL`. Not reproduced |
+| Sizes with passthrough on Linux 6.9 to 6.11 | By reading, `WriteHandler::Write` raises the kernel's size before each reply that extends such a file. No such kernel was run |
+| What [K905](k905-whole-read-taken-for-split.md) left | By reading, a needless `EINVAL`, or a short count for an invalid buffer. Neither confirms a byte that is not stored |

@@ -20,6 +20,13 @@ std::optional<ReadPlan> PlanRead(const Metadata& metadata, InodeNumber number, B
                   inode->attributes.truncation_count, metadata.GetTruncationIndex()};
 }
 
+Buffer JoinBuffers(const Buffer& first, const Buffer& second) {
+  if (first.empty()) return second;
+  const Buffer result = Buffer::Allocate(first.size() + second.size());
+  std::ranges::copy(second.view(), std::ranges::copy(first.view(), result.data()).out);
+  return result;
+}
+
 }  // namespace
 
 Task<ReadResult> FileSystem::Read(InodeNumber number, ByteRange range) {
@@ -27,9 +34,15 @@ Task<ReadResult> FileSystem::Read(InodeNumber number, ByteRange range) {
     if (const Errno error = co_await Refresh()) co_return {error};
   }
   std::optional<ReadPlan> plan = PlanRead(GetMetadata(), number, range);
+  Buffer prefix;  // From earlier attempts, and still valid for `plan`.
   for (bool is_first_attempt = true; plan; is_first_attempt = false) {
     const uint64_t generation = GetSuperblock().generation;
-    const Task<Result<Buffer>> read = ReadExtents(plan->file_range, plan->extents);
+    CLEAT_CHECK(prefix.size() <= plan->file_range.length);
+    const ByteRange remainder = {plan->file_range.offset + prefix.size(),
+                                 plan->file_range.length - prefix.size()};
+    const std::vector<Extent> extents =
+        GetMetadata().GetInode(number).extents.FindExtents(remainder);
+    const Task<Result<Buffer>> read = ReadExtents(remainder, extents);
     if (is_first_attempt) ReadAhead(number, plan->file_range);
     const Result<Buffer> data = co_await read;
     // Space is reused only after the entry that frees it is committed, so this detects any reuse.
@@ -37,9 +50,12 @@ Task<ReadResult> FileSystem::Read(InodeNumber number, ByteRange range) {
     std::optional<ReadPlan> current = PlanRead(GetMetadata(), number, range);
     // A dump does not show where a file has changed. Nor does the entry that precedes an overwrite
     // across an earlier size, which concerns only a read that ends at that size (F5).
+    const auto find_unchanged_end = [&]() -> uint64_t {
+      if (GetSuperblock().generation != generation) return 0;
+      return GetMetadata().FindLowestTruncation(number, plan->truncation_index);
+    };
     const auto has_range_changed = [&] {
-      return plan->file_range != range || GetSuperblock().generation != generation ||
-             GetMetadata().MayHaveTruncated(number, range.end(), plan->truncation_index);
+      return plan->file_range != range || find_unchanged_end() < range.end();
     };
     bool is_valid =
         current && (current->truncation_count == plan->truncation_count || !has_range_changed());
@@ -47,10 +63,17 @@ Task<ReadResult> FileSystem::Read(InodeNumber number, ByteRange range) {
     if (is_valid && is_first_attempt) {
       is_valid = current->file_range == plan->file_range && current->extents == plan->extents;
     }
-    if (is_valid && data.ok()) co_return {.data = *data};
+    if (is_valid && data.ok()) co_return {.data = JoinBuffers(prefix, *data)};
     if (is_valid) {
       spdlog::error("cannot read inode {} at offset {}: {}", number, range.offset, data.status());
       co_return {EIO};
+    }
+    // A shorter attempt is more likely to fit between two changes of the file's end.
+    if (!is_first_attempt) {
+      if (data.ok()) prefix = JoinBuffers(prefix, *data);
+      const uint64_t end = std::min(range.offset + prefix.size(), find_unchanged_end());
+      prefix = prefix.Slice(
+          0, ByteRange::FromBounds(range.offset, AlignDown(end, kExtentAlignmentBytes)).length);
     }
     plan = std::move(current);
   }

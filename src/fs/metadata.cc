@@ -173,14 +173,17 @@ void Metadata::RecordTruncation(InodeNumber number, uint64_t file_offset) {
   ++dropped_truncation_count_;
 }
 
-bool Metadata::MayHaveTruncated(InodeNumber number, uint64_t end, uint64_t truncation_index) const {
+uint64_t Metadata::FindLowestTruncation(InodeNumber number, uint64_t truncation_index) const {
   if (truncation_index < dropped_truncation_count_ || truncation_index > GetTruncationIndex()) {
-    return true;
+    return 0;
   }
-  return std::any_of(
-      truncations_.begin() + static_cast<int64_t>(truncation_index - dropped_truncation_count_),
-      truncations_.end(),
-      [&](const auto& entry) { return entry.first == number && entry.second < end; });
+  uint64_t lowest_offset = UINT64_MAX;
+  for (size_t index = truncation_index - dropped_truncation_count_; index < truncations_.size();
+       ++index) {
+    const auto [truncated_number, offset] = truncations_[index];
+    if (truncated_number == number) lowest_offset = std::min(lowest_offset, offset);
+  }
+  return lowest_offset;
 }
 
 Status Metadata::CheckTree() const {

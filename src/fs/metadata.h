@@ -52,8 +52,8 @@ class Metadata {
   }
   // Counts the records that have shrunk a file or unmapped its tail.
   uint64_t GetTruncationIndex() const { return dropped_truncation_count_ + truncations_.size(); }
-  // Whether such a record since `truncation_index` may have affected the file below `end`.
-  bool MayHaveTruncated(InodeNumber number, uint64_t end, uint64_t truncation_index) const;
+  // Returns an offset below which no such record since `truncation_index` has affected the file.
+  uint64_t FindLowestTruncation(InodeNumber number, uint64_t truncation_index) const;
   uint64_t GetAllocatedBytes() const { return allocated_bytes_; }
   uint64_t GetDumpBytes() const { return dump_bytes_; }
 

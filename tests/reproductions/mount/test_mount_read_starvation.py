@@ -36,13 +36,18 @@ def test_appends_over_trailer_starve_reads_of_end():
     check_reads_beside_appends(MIB * 3 // 4)
 
 
-def check_reads_beside_appends(initial_size):
+def test_appends_over_trailer_starve_slow_reader():
+    """K851: the same, with a file of 32 KiB and a link of 8 Mbit/s."""
+    check_reads_beside_appends(MIB // 32, link_mbit=8)
+
+
+def check_reads_beside_appends(initial_size, link_mbit=250):
     cluster = start_cluster()
     create_file_system(cluster)
     writer_path, _ = start_mount(cluster, "writer")
     write_and_sync(writer_path / "records", os.urandom(initial_size) + b"]")
     group_id = get_group_id("reader")
-    limit_client_bandwidth(f"meta skgid {group_id}", 250)
+    limit_client_bandwidth(f"meta skgid {group_id}", link_mbit)
     path, _ = start_mount(cluster, "reader", "--read-only",
                           launcher=["setpriv", "--regid", group_id, "--clear-groups"])
     descriptor = os.open(path / "records", os.O_RDONLY)

@@ -102,12 +102,15 @@ void FakeVolume::ApplyRequest(RequestId request_id) {
 }
 
 Task<Result<Buffer>> FakeVolume::Read(ByteRange range, Duration /*timeout*/) {
+  if (writer_epoch_ == 0 && storage_.reader_latency > 0s)
+    co_await scheduler_.Sleep(storage_.reader_latency);
   co_await WaitForLatency();
   CLEAT_CHECK(range.FitsWithin(storage_.bytes.size()));
   if (writer_epoch_ != 0 && writer_epoch_ != storage_.writer_epoch) {
     co_return Status(StatusCode::kFenced);
   }
   ++storage_.read_count;
+  if (writer_epoch_ == 0) storage_.read_bytes += range.length;
   observed_writer_epoch_ = storage_.writer_epoch;
   Buffer data =
       Buffer::CopyFrom(std::string_view(storage_.bytes).substr(range.offset, range.length));

@@ -16,7 +16,9 @@ struct FakeStorage {
   uint64_t payload_bytes = 0;  // Counts writes only.
   uint64_t max_write_bytes = 0;
   uint64_t read_count = 0;
-  uint64_t write_count = 0;  // With discards.
+  uint64_t read_bytes = 0;    // Of readers only.
+  Duration reader_latency{};  // Added to each of their reads.
+  uint64_t write_count = 0;   // With discards.
   uint64_t serial_write_count = 0;
   ByteRange full_range;       // Writes that overlap it report kNoSpace, and stay incomplete.
   ByteRange stalled_range;    // Writes that overlap it wait.

@@ -298,6 +298,41 @@ TEST(FileSystemTest, ChangeOfFileEndRepeatsOnlyReadsOfIt) {
   EXPECT_EQ(count_reads_after(system.writer->ChangeAttributes(file, {.size_bytes = 9}), {0, 9}), 4);
 }
 
+TEST(FileSystemTest, RepeatedReadKeepsOnlyUnchangedUnits) {
+  constexpr uint64_t kInitialBytes = 8 * kExtentAlignmentBytes + 1;
+  uint64_t total_read_bytes = 0;
+  constexpr uint64_t kSeedCount = 100;
+  for (uint64_t seed = 1; seed <= kSeedCount; ++seed) {
+    TestFileSystem system(seed, /*volume_bytes=*/16 * kMiB, /*region_bytes=*/kMiB);
+    std::string contents(kInitialBytes, 'a');
+    const InodeNumber file = system.CreateFile("file", contents);
+    const auto hash_bytes = std::hash<std::string_view>();
+    std::set<size_t> versions = {hash_bytes(contents)};
+    const auto write_bytes = [&](uint64_t offset, const std::string& bytes) {
+      contents.replace(offset, bytes.size(), bytes);
+      versions.insert(hash_bytes(contents));
+      ASSERT_EQ(system.Run(system.writer->Write(file, offset, Buffer::CopyFrom(bytes))), 0);
+    };
+    system.storage.read_bytes = 0;
+    system.storage.reader_latency = 20ms;
+    Task<ReadResult> read = system.reader->Read(file, {0, kMiB});
+    for (char value = 'b'; read.IsRunning() && value <= 'z'; ++value) {
+      if (system.scheduler.GetRandom().DrawBool(0.1)) {
+        contents.resize(contents.size() - std::min<size_t>(contents.size() - 1, 100 * kKiB));
+        versions.insert(hash_bytes(contents));
+        ASSERT_EQ(system.Run(system.writer->ChangeAttributes(file, {contents.size()})), 0);
+        write_bytes(contents.size(), std::string(100 * kKiB, value));
+      } else {
+        write_bytes(contents.size() - 1, std::string(2, value));
+      }
+      system.scheduler.RunFor(20ms);
+    }
+    EXPECT_TRUE(versions.contains(hash_bytes(system.Run(std::move(read)).data.view())));
+    total_read_bytes += system.storage.read_bytes;
+  }
+  EXPECT_LT(total_read_bytes / kSeedCount, 4 * kInitialBytes);
+}
+
 TEST(FileSystemTest, WriterReadCostsOneVolumeRead) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "contents");
