@@ -121,3 +121,8 @@ The limit is needed because the kernel's network stack waits for a core too, whi
 
 A primary with a slow disk released its chunk. Its node then had no primary and another had two, so the balancer moved the chunk back. A replica releases for slowness only once in 5 minutes, so a read then took 27.6 s.
 The balancer now passes over that process for the same 5 minutes. Wrong guess: that noise on a busy machine had delayed the detector.
+
+## Why `LossyLinkAmong3` fails after some changes
+
+That test is deterministic for one commit, but most changes give it another execution. With 60 other seeds, two failed its check that no failover occurs. In both, the first losses hit the pings to both backups at once, and outlasted the short support (L4).
+With the long support requested beforehand, one of 90 seeds still failed: a handover's successor needed a block copy, and declined (P5). Both are valid on a lossy link, and the node lost its primaries in time. The test is unchanged.

@@ -1,4 +1,4 @@
-# K649: waiting merges saturated their shard
+# K649: waiting merges saturated their shard (narrowed, still open)
 
 **Found by** an independent test of storms (model-run).
 
@@ -16,5 +16,7 @@ while the member is silent. New epochs had also let the other member try, so the
 
 **Second fix.** A shard runs at most 256 recoveries of idle chunks, each of which holds its turn for at most 250 ms. A request starts its chunk's recovery at once. With both chunkservers and three busy loops on one core,
 the write waited for 36.7 s before (one run), and for 12.1 and 12.4 s afterwards, with no epoch beyond the first of each chunk. If recoveries stall, idle chunks now begin theirs at 1,000 a second on each shard.
+
+**What remains.** At load averages of 110 to 230 on 32 cores, ten runs waited for 4.4 to 16.4 s, and one exceeded 15 s. So the test stays intermittent. That time includes the nodes' start with 61,440 replicas, and the leader's grants, which have no priority for chunks with requests.
 
 **Tests.** `WitnessTest.WaitingMergeKeepsItsEpochAndSendsNoSeals` and `MemberThatReachesTheThirdOneTakesTheMerge`, and `test_waiting_merges_starve_other_volume` with real processes.

@@ -10,6 +10,7 @@ namespace cleat {
 namespace {
 
 constexpr size_t kMaxWaitersPerRequest = kMaxOpenAttempts + 1;
+constexpr size_t kRetriesPerQueueEnd = 128;
 
 // A fence conflicts with the whole chunk (W7).
 ByteRange GetConflictRange(const RecordHeader& header) {
@@ -95,11 +96,19 @@ void Sequencer::MarkDurable(size_t member, Seq durable_seq, Seq contiguous_seq) 
   const CommitTracker::SeqList committed =
       commits_.MarkDurable(member, durable_seq, contiguous_seq);
   for (const Seq seq : committed) Commit(seq);
-  if (!committed.empty()) RetryWaiting();
+  if (committed.empty()) return;
+  if (waiting_.size() <= 2 * kRetriesPerQueueEnd) return RetryWaiting();
+  // A whole pass for each commit would be quadratic. A chain of dependent requests advances at its
+  // front, and a database's commit is among the newest. The others wait for the host's
+  // RetryWaiting.
+  RetryRange(waiting_.begin(), std::next(waiting_.begin(), kRetriesPerQueueEnd));
+  RetryRange(std::prev(waiting_.end(), kRetriesPerQueueEnd), waiting_.end());
 }
 
-void Sequencer::RetryWaiting() {
-  for (auto entry = waiting_.begin(); entry != waiting_.end();) {
+void Sequencer::RetryWaiting() { RetryRange(waiting_.begin(), waiting_.end()); }
+
+void Sequencer::RetryRange(WaitingMap::iterator entry, WaitingMap::iterator end) {
+  while (entry != end) {
     entry = TryAdvance(entry->second) ? waiting_.erase(entry) : std::next(entry);
   }
 }

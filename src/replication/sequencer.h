@@ -107,6 +107,9 @@ class Sequencer {
   // A fence has request ID 0, so it sorts before the writes of its writer.
   using RequestKey = std::pair<WriterEpoch, RequestId>;
 
+  using WaitingMap = std::map<RequestKey, Request>;
+
+  void RetryRange(WaitingMap::iterator entry, WaitingMap::iterator end);
   static RequestKey GetKey(const RecordHeader& header);
   // Fails if the fence has the highest writer epoch, which another open may have brought (W7).
   Status CheckFenceOwner(const Submission& fence) const;
@@ -135,7 +138,7 @@ class Sequencer {
   InFlightWindow window_;
   PooledMap<Seq, Uncommitted> uncommitted_;
   PooledMap<RequestKey, Seq> uncommitted_by_key_;
-  std::map<RequestKey, Request> waiting_;
+  WaitingMap waiting_;
 };
 
 }  // namespace cleat

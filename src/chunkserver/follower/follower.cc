@@ -340,11 +340,16 @@ void Follower::SetPrimary(const std::shared_ptr<Channel>& channel, ReplicaId pri
 }
 
 bool Follower::HasQueuedRecord() const {
-  if (pending_records_.empty()) return false;
+  const bool awaits_space = !backlog_.empty() || sync_task_.IsRunning();
+  if (pending_records_.empty() && !awaits_space) return false;
   ShardContext& context = replica_.GetContext();
   const Instant now = context.Now();
-  return now - pending_records_.begin()->second.start_time >= kQueuedRecordDelay &&
-         context.IsStoreAdvancing(now);
+  // While the log is full, a fetch also waits behind those of other chunks.
+  const bool is_queued =
+      (!pending_records_.empty() &&
+       now - pending_records_.begin()->second.start_time >= kQueuedRecordDelay) ||
+      (awaits_space && !context.CheckLogHeadroom().ok());
+  return is_queued && context.IsStoreAdvancing(now);
 }
 
 void Follower::SendStatus(Channel& channel, Seq durable_seq) {

@@ -12,6 +12,11 @@ namespace {
 
 constexpr Duration kIdlePollInterval = 2 * kIdlePeriod;
 
+bool IsQueuedAtVoter(const ReplicaGroup& group, Instant now) {
+  return std::ranges::any_of(group.GetVoters(),
+                             [now](const auto& voter) { return voter->HasQueuedRecord(now); });
+}
+
 }  // namespace
 
 Primary::Primary(Replica& replica, Epoch epoch, const Grant& grant)
@@ -421,6 +426,8 @@ Status Primary::PollRecovery(Instant now) {
       is_copying || awaits_last_voter ? kCheckpointStallTimeout : kStallTimeout;
   if (now - progress_time_ < timeout) return {};
   if (context_.is_disk_stalled) return {StatusCode::kUnavailable, "the local disk has stalled"};
+  // Another epoch would wait in the same queues.
+  if (now - progress_time_ < kMaxLogSpaceWait && IsQueuedAtVoter(group_, now)) return {};
   // M5. Another epoch would wait for the same member. The controller asks for a handover if the
   // other member reaches it. A writer whose writes do not arrive may reach that member, though.
   if (AwaitsSilentWitness(now) && !witness_.report) {
@@ -460,7 +467,7 @@ Status Primary::CheckSendRate(Instant now) {
   if (!send_sample_) send_sample_ = sample;
   const uint64_t min_bytes = kMinPrimarySendRate * ((wait_time - kStallTimeout) / 1s);
   if (sample.queue_step_count == send_sample_->queue_step_count ||
-      sample.bytes >= send_sample_->bytes + min_bytes ||
+      sample.bytes >= send_sample_->bytes + min_bytes || IsQueuedAtVoter(group_, now) ||
       group_.CountSupportingVoters(now) < group_.GetVoters().size() ||
       !replica_.TryBeginSpeculativeRelease()) {
     return {};

@@ -60,7 +60,8 @@ proto::LatencyReport LatencySampler::TakeReport() {
                              kRequestOverheadCost * (counters.log_latency.GetTotalCount() +
                                                      counters.read_latency.GetTotalCount());
   const uint64_t work_cost = disk_cost + (kReplicaCount - 1) * forwarded_cost;
-  report_.set_disk_cost(disk_cost - std::exchange(reported_disk_cost_, disk_cost));
+  const uint64_t total_cost = disk_cost + context_.store.GetStats().image_bytes_written;
+  report_.set_disk_cost(total_cost - std::exchange(reported_disk_cost_, total_cost));
   report_.set_work_cost(work_cost - std::exchange(reported_work_cost_, work_cost));
   const uint64_t request_count =
       counters.small_write_latency.GetTotalCount() + counters.read_latency.GetTotalCount();

@@ -19,8 +19,8 @@ constexpr float kMinExcessSampleCount = 3;
 constexpr uint64_t kMinExplanatoryLoad = 64 * kMiB;
 // A lower load in one period saturates no disk.
 constexpr uint64_t kMinSaturatingDiskLoad = 4 * kMiB;
-// Disks under the same load differ by at most this many buckets.
-constexpr size_t kSimilarBucketDistance = 3;
+// The excesses of saturated disks under the same load differ by at most this factor.
+constexpr float kSimilarExcessFactor = 16;
 constexpr float kBaselineDecay = 1.0F / 16;
 constexpr uint64_t kToleratedLoadDecayPeriods = 16;
 
@@ -69,11 +69,11 @@ LatencyHistogram ComputeBaseline(const std::vector<NodeLatencies>& nodes,
   return baseline;
 }
 
-uint64_t ComputeMedianLoad(const std::vector<NodeLatencies>& nodes, std::vector<size_t> indexes,
-                           uint64_t NodeLatencies::* load) {
+template <typename Node>
+uint64_t ComputeMedianLoad(const std::vector<Node>& nodes, std::vector<size_t> indexes) {
   const auto median = indexes.begin() + std::ssize(indexes) / 2;
-  std::ranges::nth_element(indexes, median, {}, [&](size_t index) { return nodes[index].*load; });
-  return nodes[*median].*load;
+  std::ranges::nth_element(indexes, median, {}, [&](size_t index) { return nodes[index].load; });
+  return nodes[*median].load;
 }
 
 // Returns the number of buckets by which a node's own load may raise its latency: the square of its
@@ -99,8 +99,7 @@ std::vector<std::optional<LatencyExcess>> LatencyOutlierFinder::FindOutliers(
     earlier_baselines_.AddCounts(earlier_baselines_, -kBaselineDecay);
     earlier_baselines_.AddCounts(baseline);
   }
-  const uint64_t usual_load =
-      std::max(ComputeMedianLoad(nodes, ranking, &NodeLatencies::load), kMinExplanatoryLoad);
+  const uint64_t usual_load = std::max(ComputeMedianLoad(nodes, ranking), kMinExplanatoryLoad);
   // In this order, an outlier's links are excluded before its peers are examined.
   for (const size_t index : ranking) {
     excesses[index] =
@@ -117,32 +116,42 @@ void LatencyOutlierFinder::DiscountSaturatedDisks(
     const std::vector<NodeLatencies>& nodes, const LatencyHistogram& baseline,
     std::vector<std::optional<LatencyExcess>>& excesses) {
   tolerated_disk_load_ -= tolerated_disk_load_ / kToleratedLoadDecayPeriods;
-  std::vector<size_t> loaded_indexes;
-  std::vector<std::pair<size_t, LatencyExcess>> delayed_nodes;
+  disk_peaks_.resize(nodes.size());
+  std::vector<size_t> indexes;
   for (size_t index = 0; index < nodes.size(); ++index) {
     const NodeLatencies& node = nodes[index];
-    if (node.disk_load == 0 || node.paths.front().histogram.IsEmpty()) continue;
-    loaded_indexes.push_back(index);
-    if (const auto excess =
-            FindExcess(node.paths.front().histogram, baseline, 0, kMinExcessShare)) {
-      if (!node.is_slow) delayed_nodes.emplace_back(index, *excess);
-    } else {
+    DiskPeaks& peaks = disk_peaks_[index];
+    peaks.load = std::max(peaks.load - peaks.load / kToleratedLoadDecayPeriods, node.disk_load);
+    peaks.excess_cost_us *= 1 - kBaselineDecay;
+    if (peaks.load == 0) continue;
+    indexes.push_back(index);
+    const LatencyHistogram& samples = node.paths.front().histogram;
+    if (const auto excess = FindExcess(samples, baseline, 0, kMinExcessShare)) {
+      peaks.excess_cost_us = std::max(peaks.excess_cost_us, excess->GetCostUs());
+    } else if (!samples.IsEmpty()) {
       tolerated_disk_load_ = std::max(tolerated_disk_load_, node.disk_load);
     }
   }
-  if (delayed_nodes.empty()) return;
-  const uint64_t median_load = ComputeMedianLoad(nodes, loaded_indexes, &NodeLatencies::disk_load);
-  for (const auto& [index, excess] : delayed_nodes) {
-    const uint64_t load = nodes[index].disk_load;
-    if (load < std::max(median_load * 3 / 2, kMinSaturatingDiskLoad)) continue;
-    const auto is_similar = [&, own_index = index, own_excess = excess](const auto& other) {
-      const uint64_t other_load = nodes[other.first].disk_load;
-      return other.first != own_index && 2 * other_load >= load && other_load <= 2 * load &&
-             other.second.bucket_index + kSimilarBucketDistance >= own_excess.bucket_index;
-    };
+  if (indexes.empty()) return;
+  const uint64_t min_load =
+      std::max(ComputeMedianLoad(disk_peaks_, indexes) * 3 / 2, kMinSaturatingDiskLoad);
+  std::erase_if(indexes, [&](size_t index) { return disk_peaks_[index].load < min_load; });
+  for (const size_t index : indexes) {
+    if (!excesses[index]) continue;
+    const uint64_t load = disk_peaks_[index].load;
+    size_t comparable_count = 0;
+    size_t delayed_count = 0;
+    for (const size_t other : indexes) {
+      const DiskPeaks& peaks = disk_peaks_[other];
+      if (other == index || nodes[other].is_slow || 2 * peaks.load < load) continue;
+      ++comparable_count;
+      if (kSimilarExcessFactor * peaks.excess_cost_us >= excesses[index]->GetCostUs()) {
+        ++delayed_count;
+      }
+    }
     // The replicas of a chunk share its writes, whereas only its primary has its reads.
-    if (std::ranges::any_of(delayed_nodes, is_similar) ||
-        (load >= 2 * tolerated_disk_load_ && excess.GetThreshold() < kSlowDiskLatency)) {
+    if ((delayed_count > 0 && 2 * delayed_count >= comparable_count) ||
+        (load >= 2 * tolerated_disk_load_ && excesses[index]->GetThreshold() < kSlowDiskLatency)) {
       excesses[index].reset();
     }
   }

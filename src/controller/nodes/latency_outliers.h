@@ -29,6 +29,12 @@ class LatencyOutlierFinder {
   std::vector<std::optional<LatencyExcess>> FindOutliers(const std::vector<NodeLatencies>& nodes);
 
  private:
+  // Decaying maximums, because a busy disk alternates between its log and its checkpoints.
+  struct DiskPeaks {
+    uint64_t load = 0;
+    float excess_cost_us = 0;  // See LatencyExcess::GetCostUs.
+  };
+
   // Ignores an excess that the node's own `load` explains. Updates `tolerated_load`.
   std::optional<LatencyExcess> FindUnexplainedExcess(const LatencyHistogram& samples,
                                                      const LatencyHistogram& baseline,
@@ -46,6 +52,7 @@ class LatencyOutlierFinder {
   // Each node's load in its last period without an excess. It decays.
   std::vector<uint64_t> tolerated_loads_;
   uint64_t tolerated_disk_load_ = 0;  // The same, for the highest `disk_load` of any node.
+  std::vector<DiskPeaks> disk_peaks_;
 };
 
 }  // namespace cleat

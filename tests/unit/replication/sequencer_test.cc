@@ -92,6 +92,28 @@ TEST_F(SequencerTest, WriterMakesOneCutAheadOfTheController) {
   EXPECT_EQ(replicated.back(), 200);
 }
 
+TEST_F(SequencerTest, CommitRetriesBothEndsOfALongQueue) {
+  constexpr RequestId kRequestCount = 2000;
+  ByteBudget large_budget{kGiB};
+  Sequencer queue{*this, large_budget, 1, 0, RequestTable(1)};
+  for (RequestId id = 1; id <= kRequestCount; ++id) {
+    queue.Submit({.record = {{.range = {id, 1},
+                              .writer_epoch = 1,
+                              .request_id = id,
+                              .completed_below = 1,
+                              .type = RecordType::kDiscard}},
+                  .on_done = [](const Result<Acknowledgment>&) {}});
+    admission = Status(StatusCode::kUnavailable);
+  }
+  admission = {};
+  queue.MarkDurable(1, 1, 0);
+  queue.MarkDurable(2, 1, 0);
+  EXPECT_THAT(replicated, testing::IsSupersetOf({RequestId{2}, kRequestCount}));
+  EXPECT_LT(replicated.size(), 300);
+  queue.RetryWaiting();
+  EXPECT_EQ(replicated.size(), kRequestCount);
+}
+
 TEST_F(SequencerTest, DisjointWriteCommitsBeforeEarlierOne) {
   SubmitWrite(1, {0, 100});
   SubmitWrite(2, {100, 100});
