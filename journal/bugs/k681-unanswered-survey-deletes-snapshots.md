@@ -9,7 +9,7 @@
 **Fix.** The recovery of a volume that may have snapshots fails with `unavailable` unless every source has listed its replica, and the command retries. The request that executes the plan names the snapshots of the listing,
 and is refused if it would delete any other.
 
-**Not changed.** The deletion is stored before the sources save it and the chunks change ([K603](k603-restore-revives-lost-snapshot.md)). If a source stops in between, the command fails although the snapshots that it has listed are deleted.
+The deletion was still stored before the wait for the sources: [K954](k954-refused-recovery-deletes-snapshots.md).
 
 **Cost.** The command of 0.3.0 names no snapshots, so it cannot run a recovery that deletes one.
 

@@ -4,6 +4,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <deque>
+#include <list>
 #include <map>
 #include <string>
 #include <vector>
@@ -40,6 +41,8 @@ class ClusterState {
   absl::btree_map<VolumeId, uint64_t> reported_stored_sizes;  // Without sizes only announced.
   absl::btree_map<VolumeId, IdSet> reported_lost_snapshot_ids;
   IdSet reported_deletions;
+  // One entry for each forced recovery in progress, which its sources must save (X9).
+  std::list<std::pair<VolumeId, IdSet>> announced_snapshot_losses;
   bool has_refused_foreign_node = false;
   absl::btree_map<NodeId, proto::NodeBoot> reported_boots;  // The latest from before the restore.
   SummaryChange summary_change = SummaryChange::kUrgent;    // Since it was last published.

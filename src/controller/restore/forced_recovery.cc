@@ -1,5 +1,7 @@
 #include "controller/restore/forced_recovery.h"
 
+#include <absl/cleanup/cleanup.h>
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -254,9 +256,12 @@ Status CheckSnapshotLossIsAccepted(const proto::ForceRecoveryRequest& request,
 
 // What must be durable before the chunks are changed.
 struct Prerequisites {
+  IdSet lost_snapshot_ids;
+  absl::btree_set<NodeId> saved_sources;    // They have saved those.
+  absl::btree_set<NodeId> unsaved_sources;  // The running sources that have not.
+  // It deletes the snapshots, so it follows every wait for a node.
   std::optional<proto::VolumeRecord> record;
-  absl::btree_set<NodeId> saved_sources;    // They have saved the record's lost snapshots.
-  absl::btree_set<NodeId> unsaved_sources;  // The running sources that are not among those.
+  bool has_changed_chunks = false;
 };
 
 // X9. A restore that finds the fork on a source then finds the lost snapshots too.
@@ -401,12 +406,16 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
     return Status(StatusCode::kUnavailable, "a chunk of volume {} is being changed",
                   request.name());
   }
-  required.record = std::move(record);
-  if (required.record) return plan;
-  if (!volume.record.lost_snapshot_ids().empty()) {
+  const IdSet lost_ids((record ? *record : volume.record).lost_snapshot_ids());
+  if (std::exchange(required.lost_snapshot_ids, lost_ids) != lost_ids)
+    required.saved_sources.clear();
+  if (lost_ids != IdSet()) {
     required.unsaved_sources = ListUnsavedSources(recoveries, required.saved_sources);
     if (!required.unsaved_sources.empty()) return plan;
   }
+  required.record = std::move(record);
+  if (required.record) return plan;
+  required.has_changed_chunks = true;
   // Nothing fails from here on, so a refusal has changed no chunk.
   FenceOtherChunks(context, volume, recoveries);
   for (const auto& [index, recovery] : recoveries) RecoverChunk(context, recovery);
@@ -456,11 +465,19 @@ Task<Result<proto::ForcedRecoveryPlan>> ForceRecovery(LeaderContext& context,
   }
   Prerequisites required;
   auto plan = RecoverChunks(context, verifier, *volume, request, scope, survey, required);
+  auto& announcements = context.state.announced_snapshot_losses;
+  const auto announcement = announcements.emplace(announcements.end(), id, IdSet());
+  const absl::Cleanup withdraw_announcement = [&] {
+    if (announcement->second != IdSet()) context.state.NoteSummaryChange(SummaryChange::kUrgent);
+    announcements.erase(announcement);
+  };
+  std::string deleted_names;
   while (required.record || !required.unsaved_sources.empty()) {
     if (required.record) {
+      deleted_names = fmt::to_string(fmt::join(plan->lost_snapshots(), ", "));
       co_await context.writer.WriteVolume(*std::exchange(required.record, std::nullopt));
-      required.saved_sources.clear();
     } else {
+      announcement->second = required.lost_snapshot_ids;
       CLEAT_CO_RETURN_IF_ERROR(
           co_await SaveSummaryOnNodes(context, summaries, required.unsaved_sources));
       required.saved_sources.merge(std::exchange(required.unsaved_sources, {}));
@@ -468,6 +485,14 @@ Task<Result<proto::ForcedRecoveryPlan>> ForceRecovery(LeaderContext& context,
     CLEAT_CO_ASSIGN_OR_RETURN(volume, FindWritableVolume(context, request.name()));
     if (volume->GetId() != id) co_return Status(StatusCode::kNotFound, "the volume was deleted");
     plan = RecoverChunks(context, verifier, *volume, request, scope, survey, required);
+    if (plan.ok() && !required.has_changed_chunks && !required.record &&
+        required.unsaved_sources.empty()) {
+      plan = Status(StatusCode::kConflict, "no chunk was changed: they need no recovery any more");
+    }
+    if (!plan.ok() && !deleted_names.empty()) {
+      co_return plan.status().WithContext(
+          fmt::format("snapshots {} were already deleted", deleted_names));
+    }
   }
   for (; volume != nullptr && volume->pending_chunk_write_count > 0;
        volume = context.state.FindVolume(id)) {

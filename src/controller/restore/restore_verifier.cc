@@ -103,9 +103,9 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
   if (is_from_before_restore) add_boots(summary.boots());
   state.reported_deletions.AddSet(ListDeletedVolumes(summary));
   for (const proto::VolumeSize& volume : summary.volumes()) {
-    if (volume.lost_snapshot_ids().empty()) continue;
-    state.reported_lost_snapshot_ids[{volume.volume_id()}].AddSet(
-        IdSet(volume.lost_snapshot_ids()));
+    IdSet ids(volume.lost_snapshot_ids());
+    if (is_from_before_restore) ids.AddSet(IdSet(volume.announced_lost_snapshot_ids()));
+    if (ids != IdSet()) state.reported_lost_snapshot_ids[{volume.volume_id()}].AddSet(ids);
   }
   // A later summary also has the versions that rehearsals have reported.
   if (is_from_before_restore) ConfirmRestores(summary);

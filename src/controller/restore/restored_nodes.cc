@@ -70,11 +70,13 @@ void AddListedNodes(const NodeNames& names, const ClusterState& backup, Metadata
     if (node != nullptr && !node->IsRemoved() && !node->IsBeingRemoved()) continue;
     entries[MakeNodeKey(id)].value = MakeAwaitedNode(backup, id, name).SerializeAsString();
   }
-  // The removal of an unlisted node has finished since the backup, or the node is lost.
+  // The removal of an unlisted node has finished since the backup, or the node is lost. A disk of a
+  // listed chunkserver is still being removed, but may have returned.
   for (const NodeState* node : backup.GetNodes()) {
-    if (!node->IsBeingRemoved() || IsNodeListed(names, node->record.name())) continue;
+    const std::string& name = node->record.name();
+    if (!node->IsBeingRemoved() || std::ranges::count(names, name) > 0) continue;
     proto::NodeRecord record = node->record;
-    record.set_is_declared_lost(true);
+    record.set_is_declared_lost(!IsNodeListed(names, name));
     entries[MakeNodeKey(node->id)].value = record.SerializeAsString();
   }
 }

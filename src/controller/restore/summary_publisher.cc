@@ -99,6 +99,10 @@ std::string EncodeSummary(ClusterState& state, bool has_positions) {
     if (stored_bytes < size_bytes) volume.set_stored_size_bytes(stored_bytes);
     volume.set_is_from_before_restore(state.GetReportedSize(id) == size_bytes);
     *volume.mutable_lost_snapshot_ids() = ListLostSnapshots(state, id).Encode();
+    for (const auto& [volume_id, snapshot_ids] : state.announced_snapshot_losses) {
+      if (volume_id == id)
+        volume.mutable_announced_lost_snapshot_ids()->MergeFrom(snapshot_ids.Encode());
+    }
   }
   return summary.SerializeAsString();
 }

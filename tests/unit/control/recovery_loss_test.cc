@@ -115,6 +115,50 @@ TEST_F(RecoveryLossTest, SurvivorOfAnEarlierEpochKeepsTheSnapshotsInItsLog) {
 }
 
 // K681.
+// K954. The second time, the metadata is restored, so its leader reads the nodes' summaries.
+TEST_F(RecoveryLossTest, RefusedRecoveryDeletesNoSnapshot) {
+  StartWithVolume(3, 3);
+  for (const std::string text : {"mon", "tue"}) {
+    nodes_[0].machine->LosePower();
+    WriteAndCreateSnapshot(text);
+    std::vector<DriveSnapshot> disks;
+    for (const size_t index : {1, 2}) {
+      nodes_[index].machine->LosePower();
+      disks.push_back(nodes_[index].machine->GetDrive().TakeSnapshot());
+    }
+    LoseTwoDisks();
+    proto::ForceRecoveryRequest request;
+    request.set_name("v");
+    const proto::ForcedRecoveryPlan plan = *Call(kForceRecovery, request);
+    ASSERT_THAT(plan.lost_snapshots(), ElementsAre(text));
+    request = MakeRequest();
+    *request.mutable_accepted_snapshot_ids() = plan.lost_snapshot_ids();
+    // The source saves the summary, but the leader hears nothing of it afterwards.
+    bool has_summary = false;
+    simulation_.GetNetwork().SetFilter([&](const auto& from, const auto& to, const Message& sent) {
+      const auto response = MatchResponse(sent, kHeartbeat);
+      has_summary |= to.machine == "node0" && response && !response->body.cluster_summary().empty();
+      const bool is_dropped =
+          has_summary && from.machine == "node0" && MatchMessage(sent, kHeartbeat);
+      return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+    });
+    EXPECT_FALSE(Call(kForceRecovery, request).ok());
+    simulation_.GetNetwork().SetFilter(nullptr);
+    for (TestNode& node : nodes_) node.machine->LosePower();
+    for (const size_t index : {1, 2}) nodes_[index].ReplaceDisk(disks[index - 1]);
+    for (TestNode& node : nodes_) StartNode(node);
+    ASSERT_TRUE(WaitUntilHealthy());
+    const auto list = simulation_.RunUntilDone(ListSnapshots(client_->GetControllers(), "v", 30s));
+    ASSERT_FALSE(list->snapshots().empty());
+    EXPECT_EQ(list->snapshots().rbegin()->name(), text);
+    proto::RestoreRequest backup = BackUp();
+    backup.set_overwrite(true);
+    ASSERT_TRUE(Restore(backup).ok());
+    ASSERT_TRUE(WaitUntilHealthy());
+    OpenWriter();
+  }
+}
+
 TEST_F(RecoveryLossTest, UnansweredSurveyDeletesNoSnapshot) {
   StartWithVolume(3, 3);
   WriteAndCreateSnapshot("mon");

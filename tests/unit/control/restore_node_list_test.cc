@@ -84,6 +84,28 @@ TEST_F(NodeListRestoreTest, ListedNodeThatTheBackupHasAsRemovedIsAwaited) {
   EXPECT_TRUE(EachChunkContains("old"));
 }
 
+// K952
+TEST_F(NodeListRestoreTest, LostDiskOfAListedChunkserverIsAwaited) {
+  for (proto::MetadataEntry& entry : *backup_.mutable_entries()) {
+    if (entry.key() != MakeNodeKey(ComputeNodeId("node0"))) continue;
+    proto::NodeRecord disk;
+    ASSERT_TRUE(disk.ParseFromString(entry.value()));
+    disk.set_name("node0/1");
+    disk.set_node_id(ComputeNodeId(disk.name()).value);
+    disk.set_disk_id(disk.disk_id() + 2);
+    disk.set_state(proto::NodeRecord::REMOVING);
+    disk.set_is_declared_lost(true);
+    proto::MetadataEntry& added = *backup_.add_entries();
+    added.set_key(MakeNodeKey(ComputeNodeId(disk.name())));
+    added.set_value(disk.SerializeAsString());
+    break;
+  }
+  ASSERT_TRUE(RestoreWithNodes({"node0", "node1", "node2"}).ok());
+  ExpectWaitFor("node0/1");
+  RemoveNode("node0/1");
+  EXPECT_TRUE(WaitUntilHealthy());
+}
+
 // K871
 TEST_F(NodeListRestoreTest, ListedNodeThatTheBackupDeclaresLostIsAwaited) {
   TestNode& spare = AddNode("spare", "rack0");
