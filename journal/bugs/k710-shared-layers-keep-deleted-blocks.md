@@ -11,6 +11,6 @@ would merge new blocks into the same slots. No state entry changes.
 
 **Limit.** The layers and their table pages stay until no clone shares them, so the limit of 1,024 layers still ends such a series. Blocks that only a sharer's head hides stay too.
 
-**Cost.** A pass in the background after layers have changed. It reads the tables of a shared layer and of its viewers once for each deletion that can free more. Clones of those sharers wait meanwhile.
+**Cost.** A pass in the background after layers have changed. It reads the tables of a shared layer and of its viewers once for each deletion that can free more. It first [blocked their clones](k931-k932-shared-layer-reclaimer.md).
 
 **Tests.** `LayerTest.BlocksThatNoSharerReachesAreFreed`, `test_refreshed_clone_frees_unused_blocks`.

@@ -108,7 +108,7 @@ void BlockTransfer::SetCopySourceBytes(uint64_t allocated_bytes) {
   // The layers that are already copied need no more space, and each pass adds at most one chunk.
   for (const Layer& layer : metadata_.GetNext().layers.frozen) {
     const Image& image = image_.GetStack().GetImage(layer.number);
-    allocated_bytes -= std::min(allocated_bytes, image.GetSummary().allocated_bytes);
+    allocated_bytes -= std::min(allocated_bytes, image.CountUsedBytes());
   }
   copy_source_bytes_ = std::min(allocated_bytes, kChunkBytes);
   UpdateCopyGrowth();

@@ -374,6 +374,7 @@ Task<Status> LocalStore::AddClone(std::shared_ptr<LocalReplica> source, Snapshot
         .ShareFile(source->GetImageStack().GetImage(layer.number));
   }
   CLEAT_COVER("store_cloned_replica");
+  context_.has_layer_changes = true;  // It may have interrupted the SharedLayerReclaimer.
   co_return co_await clone->SetIdentity(replica_id, kCloneEpoch);
 }
 

@@ -106,6 +106,7 @@ Image::Image(ImageContext& context, ImageStack& stack, uint64_t id, LayerNumber 
 
 void Image::CountUpdate() {
   ++summary_.update_count;
+  if (sharing_token_) *sharing_token_ = 0;
   if (summary_.table_id == 0) summary_.table_id = MakeTableId(id_, context_.random());
 }
 
@@ -659,7 +660,7 @@ Task<Status> Image::SyncIfInterrupted() {
 
 void Image::ShareFile(Image& other) {
   CLEAT_CHECK(file_name_ == other.file_name_ && &stack_ != &other.stack_);
-  if (!other.sharing_token_) other.sharing_token_ = std::make_shared<char>();
+  if (!other.sharing_token_) other.sharing_token_ = std::make_shared<uint64_t>();
   sharing_token_ = other.sharing_token_;
   summary_ = other.summary_;
   stack_.AddFrozenPages(*this);

@@ -185,6 +185,13 @@ class Image {
   void ShareFile(Image& other);
   size_t CountSharers() const { return static_cast<size_t>(sharing_token_.use_count()); }
   bool IsShared() const { return CountSharers() > 1; }
+  // For all sharers, until the next update or restart: so many of the table's blocks are freed.
+  void RaiseFreedBytes(uint64_t bytes) { *sharing_token_ = std::max(*sharing_token_, bytes); }
+  // ImageSummary::allocated_bytes without those.
+  uint64_t CountUsedBytes() const {
+    const uint64_t freed_bytes = sharing_token_ ? *sharing_token_ : 0;
+    return summary_.allocated_bytes - std::min(summary_.allocated_bytes, freed_bytes);
+  }
 
   // No read or update is in progress. The last replica that shares the file removes it.
   Task<Status> RemoveFile();
@@ -256,7 +263,7 @@ class Image {
   Seq max_seq_ = kUnknownSeq;
   ByteRange hidden_range_;  // See UnmapSpans.
   std::string file_name_;
-  std::shared_ptr<void> sharing_token_;  // See ShareFile.
+  std::shared_ptr<uint64_t> sharing_token_;  // See ShareFile. It holds the freed bytes.
   ImageSummary summary_;
   ReadErrorStreak table_errors_;                       // Of updates.
   std::map<uint64_t, ReadErrorStreak> sector_errors_;  // By file offset. See TrackBadSectors.

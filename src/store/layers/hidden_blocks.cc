@@ -33,9 +33,20 @@ Task<RangeSet> ListHiddenBlocks(const Image& layer, Image& viewer, const RangeSe
 }
 
 Task<Status> FreeSelectedBlocks(
-    Image& layer, absl::FunctionRef<Task<Status>(const RangeSet& spans, RangeSet& data)> select) {
+    Image& layer, absl::FunctionRef<Task<Status>(const RangeSet& spans, RangeSet& data)> select,
+    absl::FunctionRef<Task<Status>()> relock, FreeingProgress& progress) {
+  constexpr Duration kMaxLockDuration = 100ms;
+  Instant lock_time = layer.GetClock().Now();
+  // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): it outlives its calls.
+  const auto relock_if_due = [&]() -> Task<Status> {
+    if (layer.GetClock().Now() < lock_time + kMaxLockDuration) co_return Status();
+    CLEAT_CO_RETURN_IF_ERROR(co_await relock());
+    lock_time = layer.GetClock().Now();
+    co_return Status();
+  };
   Status failure;
-  for (ByteRange span = layer.FindOwnSpan(0); !span.empty();) {
+  for (ByteRange span = layer.FindOwnSpan(progress.offset); !span.empty();) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await relock_if_due());
     RangeSet spans;
     RangeSet data;
     for (size_t count = 0; count < kItemsPerSlice && !span.empty(); ++count) {
@@ -46,12 +57,16 @@ Task<Status> FreeSelectedBlocks(
       spans.Insert(span);
       span = layer.FindOwnSpan(span.end());
     }
+    data.Erase({0, progress.offset});
     CLEAT_CO_RETURN_IF_ERROR(co_await select(spans, data));
     for (const ByteRange range : data.GetRanges()) {
       const Status status = co_await layer.FreeBlocks(range);
       if (status.code() != StatusCode::kNoSpace) CLEAT_CO_RETURN_IF_ERROR(status);
       if (!status.ok()) failure = status;
+      if (failure.ok()) progress = {range.end(), progress.freed_bytes + range.length};
+      CLEAT_CO_RETURN_IF_ERROR(co_await relock_if_due());
     }
+    if (failure.ok()) progress.offset = spans.GetRanges().back().end();
   }
   co_return failure;
 }

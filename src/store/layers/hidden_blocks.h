@@ -19,10 +19,18 @@ RangeSet IntersectRanges(const RangeSet& first, const RangeSet& second);
 // See Image::CollectHiddenBlocks. The Task must be awaited.
 Task<RangeSet> ListHiddenBlocks(const Image& layer, Image& viewer, const RangeSet& spans);
 
-// Punches out data of `layer`, a few spans at a time. `select` reduces the data of those spans to
-// what may be freed. It continues after a lack of space, and then fails. The Task must be awaited.
+struct FreeingProgress {
+  uint64_t offset = 0;
+  uint64_t freed_bytes = 0;  // Below `offset`.
+};
+
+// Punches out data of `layer` from `progress` on, a few spans at a time. `select` reduces the data
+// of those spans to what may be freed. The pass may take minutes, so it regularly calls `relock`,
+// which lets others take the caller's locks. It continues after a lack of space, and then fails.
+// The Task must be awaited.
 Task<Status> FreeSelectedBlocks(
-    Image& layer, absl::FunctionRef<Task<Status>(const RangeSet& spans, RangeSet& data)> select);
+    Image& layer, absl::FunctionRef<Task<Status>(const RangeSet& spans, RangeSet& data)> select,
+    absl::FunctionRef<Task<Status>()> relock, FreeingProgress& progress);
 
 // For one replica. The caller holds LayerWriter::AcquireLock, and awaits each Task.
 class HiddenBlockFinder {

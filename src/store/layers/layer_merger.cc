@@ -126,7 +126,7 @@ Task<Status> LayerMerger::RunMerges() {
 }
 
 Task<Status> LayerMerger::RunNextStep() {
-  const Semaphore::Permit lock = co_await writer_.AcquireLock();
+  Semaphore::Permit lock = co_await writer_.AcquireLock();
   CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
   const std::span<const Layer> unshared = GetUnsharedLayers();
   const auto deleted = SelectDeletedLayer(unshared);
@@ -145,7 +145,7 @@ Task<Status> LayerMerger::RunNextStep() {
     co_return status;
   }
   includes_head_ = true;
-  co_await FreeHiddenBlocks();
+  co_await FreeHiddenBlocks(lock);
   // On a full disk, another span may free the space that this one lacks.
   max_span_count_ = 1;
   if (++failed_span_count_ < std::min<uint64_t>(span_count, kItemsPerSlice)) co_return Status();
@@ -231,7 +231,7 @@ Task<Status> LayerMerger::MoveNextSpans(Image& lower, Image& upper) {
   co_return co_await upper.FreeBlocks(step.range);
 }
 
-Task<> LayerMerger::FreeHiddenBlocks() {
+Task<> LayerMerger::FreeHiddenBlocks(Semaphore::Permit& lock) {
   std::vector<LayerNumber> numbers;
   for (const Layer& layer : GetUnsharedLayers()) {
     if (layer.IsDeleted()) numbers.push_back(layer.number);
@@ -242,10 +242,19 @@ Task<> LayerMerger::FreeHiddenBlocks() {
   if (state == std::exchange(freed_state_, state)) co_return;
   for (const LayerNumber number : numbers) {
     Image& layer = image_.GetStack().GetImage(number);
+    // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): it outlives its calls.
+    const auto relock = [&]() -> Task<Status> {
+      lock.reset();
+      lock = co_await writer_.AcquireLock();
+      if (layer.IsShared()) co_return Status(StatusCode::kConflict, "the layer has been cloned");
+      co_return metadata_.CheckUsable();
+    };
+    if (!metadata_.CheckUsable().ok() || layer.IsShared()) continue;
     const auto select = [&](const RangeSet& spans, RangeSet& data) {
       return finder_.SelectHiddenBlocks(layer, spans, data);
     };
-    if (!(co_await FreeSelectedBlocks(layer, select)).ok()) freed_state_.clear();
+    FreeingProgress progress;
+    if (!(co_await FreeSelectedBlocks(layer, select, relock, progress)).ok()) freed_state_.clear();
   }
 }
 

@@ -37,7 +37,7 @@ class LayerMerger {
   Task<Result<Step>> PlanStep(Image& upper);
   Task<Status> MoveNextSpans(Image& lower, Image& upper);
   // Frees what the merges of all deleted layers would, without needing space.
-  Task<> FreeHiddenBlocks();
+  Task<> FreeHiddenBlocks(Semaphore::Permit& lock);
   Task<Status> SaveAndRemoveFile(std::shared_ptr<Image> image);
 
   ReplicaContext& context_;

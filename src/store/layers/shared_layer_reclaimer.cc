@@ -1,7 +1,6 @@
 #include "store/layers/shared_layer_reclaimer.h"
 
 #include <algorithm>
-#include <map>
 #include <utility>
 
 #include "base/test_hooks.h"
@@ -32,26 +31,26 @@ Task<> SharedLayerReclaimer::FreeAllFiles() {
   }
   absl::erase_if(freed_files_, [&](const auto& entry) { return !files.contains(entry.first); });
   for (const auto& [name, file] : files) {
-    const auto freed = freed_files_.find(name);
-    if (file.sharers.size() != file.expected_sharer_count ||
-        (freed != freed_files_.end() && std::ranges::includes(file.viewer_names, freed->second))) {
-      continue;
-    }
-    if ((co_await FreeFile(name, file)).ok()) {
-      freed_files_[name] = file.viewer_names;
-    } else {
-      context_.has_layer_changes = true;
-    }
+    if (file.sharers.size() != file.expected_sharer_count) continue;
+    FreedFile& freed = freed_files_[name];
+    if (freed.viewer_names.empty() || !std::ranges::includes(file.viewer_names, freed.viewer_names))
+      freed = {file.viewer_names};
+    if (freed.is_finished) continue;
+    // With a further viewer, the rest of the pass may free less.
+    freed.viewer_names = file.viewer_names;
+    freed.is_finished = (co_await FreeFile(name, file, freed.progress)).ok();
+    context_.has_layer_changes |= !freed.is_finished;
   }
   is_freeing_ = false;
 }
 
-Task<Status> SharedLayerReclaimer::FreeFile(const std::string& name, const SharedFile& file) {
+Task<Status> SharedLayerReclaimer::LockSharers(const std::string& name, const SharedFile& file,
+                                               std::vector<Semaphore::Permit>& locks,
+                                               LayersByViewer& layers_by_viewer) {
   // No sharer can then be cloned, or give up the file so that another merges into it.
-  std::vector<Semaphore::Permit> locks;
-  locks.reserve(file.sharers.size());
+  locks.clear();
+  layers_by_viewer.clear();
   for (const auto& replica : file.sharers) locks.push_back(co_await replica->LockLayers());
-  std::map<std::string, HiddenLayer> layers_by_viewer;
   for (const auto& replica : file.sharers) {
     co_await context_.images.scheduler.WaitForSlice(WorkClass::kRepair);
     const std::vector<HiddenLayer> layers = replica->ListHiddenLayers();
@@ -63,6 +62,17 @@ Task<Status> SharedLayerReclaimer::FreeFile(const std::string& name, const Share
     layers_by_viewer.emplace(layer->viewer->GetFileName(), *layer);
     co_await replica->GetImageStack().GetReaders().WaitForEarlierOperations();
   }
+  co_return Status();
+}
+
+Task<Status> SharedLayerReclaimer::FreeFile(const std::string& name, const SharedFile& file,
+                                            FreeingProgress& progress) {
+  std::vector<Semaphore::Permit> locks;
+  LayersByViewer layers_by_viewer;
+  const auto relock = [&] { return LockSharers(name, file, locks, layers_by_viewer); };
+  CLEAT_CO_RETURN_IF_ERROR(co_await relock());
+  Image& image = *layers_by_viewer.begin()->second.image;
+  if (image.CountUsedBytes() == 0) co_return Status();
   // NOLINTNEXTLINE(cppcoreguidelines-avoid-capturing-lambda-coroutines): it outlives its calls.
   const auto select = [&](const RangeSet& spans, RangeSet& data) -> Task<Status> {
     for (const auto& [viewer_name, layer] : layers_by_viewer) {
@@ -72,7 +82,10 @@ Task<Status> SharedLayerReclaimer::FreeFile(const std::string& name, const Share
     CLEAT_COVER("store_freed_blocks_of_shared_layer");
     co_return Status();
   };
-  co_return co_await FreeSelectedBlocks(*layers_by_viewer.begin()->second.image, select);
+  CLEAT_CO_RETURN_IF_ERROR(co_await FreeSelectedBlocks(image, select, relock, progress));
+  image.RaiseFreedBytes(progress.freed_bytes);
+  for (const auto& replica : file.sharers) replica->RefreshState();
+  co_return Status();
 }
 
 }  // namespace cleat

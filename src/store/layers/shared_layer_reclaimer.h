@@ -2,11 +2,13 @@
 
 #include <absl/container/btree_map.h>
 
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "store/layers/hidden_blocks.h"
 #include "store/replica/local_replica.h"
 
 namespace cleat {
@@ -30,14 +32,24 @@ class SharedLayerReclaimer {
     std::set<std::string> viewer_names;  // See HiddenLayer.
   };
 
+  struct FreedFile {
+    std::set<std::string> viewer_names;  // Further viewers hide no more.
+    FreeingProgress progress;
+    bool is_finished = false;
+  };
+
+  using LayersByViewer = std::map<std::string, HiddenLayer>;
+
   Task<> FreeAllFiles();
-  // Fails if it should be repeated.
-  Task<Status> FreeFile(const std::string& name, const SharedFile& file);
+  // Fails if it should be continued.
+  Task<Status> FreeFile(const std::string& name, const SharedFile& file, FreeingProgress& progress);
+  // Replaces `locks` and `layers`. Fails if the sharers have changed.
+  Task<Status> LockSharers(const std::string& name, const SharedFile& file,
+                           std::vector<Semaphore::Permit>& locks, LayersByViewer& layers);
 
   ReplicaContext& context_;
   const Replicas& replicas_;
-  // The `viewer_names` with which each file was last freed. Further viewers hide no more.
-  absl::btree_map<std::string, std::set<std::string>> freed_files_;
+  absl::btree_map<std::string, FreedFile> freed_files_;
   bool is_freeing_ = false;
 };
 

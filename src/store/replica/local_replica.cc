@@ -120,7 +120,7 @@ void LocalReplica::RefreshState() {
   state_.layer_table_bytes = 0;
   for (const auto& image : image_.GetStack().GetImages()) {
     if (image->GetNumber() >= durable.layers.head_number) break;
-    state_.allocated_bytes += image->GetSummary().allocated_bytes;
+    state_.allocated_bytes += image->CountUsedBytes();
     state_.layer_table_bytes += image->GetSummary().page_generations.size() * kBlockBytes;
   }
   state_.frozen_id = durable.layers.frozen_id;

@@ -74,9 +74,9 @@ class LocalReplica final : public StoredReplica, public ReplicaOwner {
   Task<> CheckImageFile(size_t call_count);
   Task<Status> ScrubFiles() override { return Detach(RunFileScrub()); }
   void SpillIfStalled() { spiller_.SpillIfStalled(); }
+  void RefreshState() override;
 
  private:
-  void RefreshState() override;
   void RefreshPrefix() override;
   void HandleSavedMetadata(bool has_new_log) override;
 

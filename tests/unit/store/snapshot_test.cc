@@ -343,10 +343,42 @@ TEST_F(LayerTest, BlocksThatNoSharerReachesAreFreed) {
   EXPECT_TRUE(read_clone(100) == old_bytes_);
   EXPECT_OK(Await(store_->DeleteReplica({VolumeId{100}, 0})));
   EXPECT_EQ(free_blocks(), used_bytes - kMiB / 2);
+  EXPECT_EQ(replica_->GetState().allocated_bytes, kMiB);  // K932
   Restart();
+  free_blocks();
+  EXPECT_EQ(store_->FindReplica({VolumeId{101}, 0})->GetState().allocated_bytes, kMiB);
   EXPECT_TRUE(read_clone(101) == expected);
   EXPECT_TRUE(ReadSnapshot(second_id, {0, kMiB}) == expected);
   EXPECT_TRUE(Read({0, kMiB}) == expected);
+}
+
+// K931. The pass has 1,024 punches of 10 ms, and a clone follows every 2 s.
+TEST_F(LayerTest, ClonesNeitherAwaitNorStarveTheFreeingOfASharedLayer) {
+  constexpr uint64_t kPageCount = 512;
+  std::array<SnapshotId, 2> ids{};
+  for (const size_t index : {0, 1}) {
+    for (uint64_t page = 0; page < kPageCount; ++page) {
+      Write(2 * page * kBlockBytes, std::string(kBlockBytes, "ab"[index]));
+    }
+    ids[index] = TakeSnapshot();
+  }
+  EXPECT_OK(Await(store_->CloneReplica(kChunk, ids[1], {VolumeId{100}, 0}, ReplicaId{100})));
+  DeleteSnapshot(ids[0]);
+  RunUntilIdle();
+  const uint64_t used_bytes = store_.GetDrive().GetUsedBytes();
+  store_.GetDrive().GetOptions().latency = {.usual = {10ms, 10ms}};
+  for (uint64_t id = 101; id < 120; ++id) {
+    EXPECT_OK(Await(store_->CheckFiles()));
+    simulation_.RunFor(1s);
+    const Task<Status> creation =
+        store_->CloneReplica(kChunk, ids[1], {VolumeId{id}, 0}, ReplicaId{id});
+    simulation_.RunFor(1s);
+    ASSERT_TRUE(creation.IsDone()) << "the clone waits for the pass";
+  }
+  EXPECT_EQ(store_.GetDrive().GetUsedBytes(), used_bytes - kPageCount * kBlockBytes);
+  const auto clone = store_->FindReplica({VolumeId{119}, 0});
+  EXPECT_EQ(clone->GetState().allocated_bytes, kPageCount * kBlockBytes);
+  EXPECT_EQ(Await(clone->GetReader().Read({0, 1}))->view(), "b");
 }
 
 TEST_F(LayerTest, DamageInSnapshotStaysKnownUntilItsLayerIsRepaired) {
