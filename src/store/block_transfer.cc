@@ -90,6 +90,7 @@ Task<Result<ImageBlocks>> BlockTransfer::ExportImage(ByteRange range,
   // A scrub or an import may have changed the origins during the reads.
   exported.blocks.origins = hints.GetOrigins(exported.blocks.range);
   exported.blocks.origins.Add(next.hints.GetOrigins(exported.blocks.range));
+  if (!exported.blocks.origins.IsEmpty()) ++unverified_export_count_;
   if (exported.damage.IsEmpty()) co_return std::move(exported.blocks);
   damage_.AddDamage(exported.damage.GetRanges());
   if (policy == DamagePolicy::kMark && (!exported.has_read_error || damage_.AddExportError())) {

@@ -39,6 +39,8 @@ class BlockTransfer {
                                       uint64_t max_read_bytes,
                                       DamagePolicy policy = DamagePolicy::kFail, Seq min_seq = 0,
                                       SnapshotId frozen_id = kMaxSnapshotId);
+  // The results of ReadImage that had ImageOrigins, since the store was opened.
+  uint64_t CountUnverifiedExports() const { return unverified_export_count_; }
   // Durably begins a copy towards `target`, replacing any other. Own checkpoints are suspended
   // until it ends. Fails with kConflict if the checkpoint has reached `target.seq`.
   Task<Status> BeginCopy(Checkpoint target);
@@ -107,6 +109,7 @@ class BlockTransfer {
   DamagedRunRestorer& restorer_;
   uint64_t copy_source_bytes_ = 0;
   uint64_t copy_growth_bytes_ = 0;
+  uint64_t unverified_export_count_ = 0;
 };
 
 }  // namespace cleat

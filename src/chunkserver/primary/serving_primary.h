@@ -59,8 +59,11 @@ class ServingPrimary final : private Sequencer::Host {
   void StopAdmitting() { is_admitting_ = false; }
   bool HasUncommitted() const { return sequencer_.HasUncommitted(); }
   proto::DamageLevel GetDamageLevel() const {
-    return verifier_.HasUnrepairedDifference() ? proto::UNREPAIRABLE_DAMAGE
-                                               : damage_repairer_.GetDamageLevel();
+    if (verifier_.HasUnrepairedDifference()) return proto::UNREPAIRABLE_DAMAGE;
+    const proto::DamageLevel level = damage_repairer_.GetDamageLevel();
+    const bool is_degraded =
+        level == proto::NO_DAMAGE && copy_comparisons_.IsRunning() && verifier_.HasUncomparedCopy();
+    return is_degraded ? proto::UNEXAMINED_DAMAGE : level;
   }
 
   Seq GetLastSeq() const { return sequencer_.GetLastSeq(); }
@@ -114,6 +117,7 @@ class ServingPrimary final : private Sequencer::Host {
   Instant prefix_time_ = start_time_;  // Of its last change, or the last ReportQueuedRecord.
   Instant next_expiry_time_;
   Task<> scrubs_;
+  Task<> copy_comparisons_ = verifier_.RunCopyComparisons();
   ReadService reads_;
   TaskGroup tasks_;
 };

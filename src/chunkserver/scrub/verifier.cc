@@ -68,7 +68,9 @@ Task<Result<Verifier::Step>> Verifier::CompareLayers(std::vector<SnapshotSelecto
                                                      ByteRange range, uint64_t max_read_bytes) {
   snapshots.emplace_back();  // Last, as release 0.3.0 takes that digest for the end of the step.
   Step step{.next_offset = range.end()};
-  for (const SnapshotSelector snapshot : snapshots) {
+  for (SnapshotSelector snapshot : snapshots) {
+    // A later layer has its own copy of each hole, which is not among its changes.
+    if (!step.findings.empty()) snapshot.base_id = 0;
     for (ByteRange rest = range; !rest.empty();) {
       const Result<Step> part = co_await CompareRange(snapshot, rest, max_read_bytes);
       if (members_.IsDeleted(snapshot)) {
@@ -102,10 +104,13 @@ Task<Result<Verifier::Step>> Verifier::CompareRange(SnapshotSelector snapshot, B
   hold.reset();
   const bool has_damage = !step.findings.empty();
   Difference difference = Difference::kNone;
-  if (has_damage ? has_origins : HasIntactDifference(digests)) {
+  const bool has_difference = !has_damage && HasIntactDifference(digests);
+  // Digests with damage or with a base do not cover every block.
+  if (has_difference || (has_origins && (has_damage || snapshot.base_id != 0))) {
+    step.read_bytes = max_read_bytes;
     const Result<Difference> outcome = co_await RepairDifferences(snapshot.id, range);
     // Without a known difference, a failure is only that of the step.
-    if (has_damage || members_.IsDeleted(snapshot)) CLEAT_CO_RETURN_IF_ERROR(outcome);
+    if (!has_difference || members_.IsDeleted(snapshot)) CLEAT_CO_RETURN_IF_ERROR(outcome);
     difference = outcome.ok() ? *outcome : Difference::kUnrepaired;
   }
   step.may_have_difference = difference == Difference::kUnrepaired;
@@ -206,6 +211,46 @@ Task<> Verifier::RunScrubs() {
       } while (!members_.IsAvailable(1) || !members_.IsAvailable(2));
     }
   }
+}
+
+bool Verifier::HasUncomparedCopy() const {
+  return replica_.GetStored().GetHints().IsUnverified() && members_.IsAvailable(1) &&
+         members_.IsAvailable(2) &&
+         compared_export_count_ != replica_.GetStored().GetBlockTransfer().CountUnverifiedExports();
+}
+
+Task<> Verifier::RunCopyComparisons() {
+  ShardContext& context = replica_.GetContext();
+  while (replica_.GetStored().GetHints().IsUnverified()) {
+    co_await Sleep(context.runtime.clock, kSharedRetryDelay);
+    if (!HasUncomparedCopy()) continue;
+    const uint64_t count = replica_.GetStored().GetBlockTransfer().CountUnverifiedExports();
+    if (!(co_await CompareCopies()).ok()) continue;
+    compared_export_count_ = count;
+    context.events.on_report_changed();
+  }
+}
+
+Task<Status> Verifier::CompareCopies() {
+  Semaphore::Permit hold = co_await members_.HoldCheckpointsOutsideScrub(0);
+  CLEAT_CO_ASSIGN_OR_RETURN(
+      const Digests last,
+      co_await ComputeDigests({kChunkBytes - kBlockBytes, kBlockBytes}, kScrubStepBytes));
+  hold.reset();
+  bool are_independent = true;
+  for (size_t index = 0; index < kReplicaCount; ++index) {
+    are_independent &=
+        last[index].origins.IsIndependentOf(last[(index + 1) % kReplicaCount].origins);
+  }
+  if (are_independent) co_return Status();
+  for (uint64_t offset = replica_.GetScrubOffset(); offset < kChunkBytes;) {
+    CLEAT_CO_ASSIGN_OR_RETURN(const Step step, co_await VerifyStep(offset, kCopyStepBytes));
+    offset = step.next_offset;
+    co_await replica_.GetContext().copy_rate.Consume(step.read_bytes);
+  }
+  if (!replica_.GetStored().GetHints().IsUnverified() || HasUnrepairedDifference())
+    co_return Status();
+  co_return Status(StatusCode::kUnavailable, "the snapshots changed during the comparison");
 }
 
 Task<Status> Verifier::ScrubOnce(uint64_t& offset) {

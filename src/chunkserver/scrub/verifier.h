@@ -42,6 +42,11 @@ class Verifier {
   Task<Result<Step>> VerifyStep(uint64_t offset, uint64_t max_read_bytes);
   // Verifies the whole chunk about once in each scrub interval. Never completes.
   Task<> RunScrubs();
+  // V6. Whether all members are in sync, but one may have copied unverified blocks from another.
+  // The two could then not prove a block without the third.
+  bool HasUncomparedCopy() const;
+  // Ends that state, at the rate of a copy.
+  Task<> RunCopyComparisons();
 
  private:
   enum class Difference : uint8_t { kNone, kRepaired, kUnrepaired };
@@ -56,6 +61,8 @@ class Verifier {
   // Repairs the corrupt ranges of `digests`, and returns the findings.
   Task<std::vector<std::string>> RepairDamage(const Digests& digests);
   Task<Result<Digests>> ComputeDigests(ByteRange range, uint64_t max_read_bytes);
+  // Scrubs the rest of the chunk if any two members have a common origin.
+  Task<Status> CompareCopies();
   // Advances `offset` to the end of the chunk, or to the step that fails.
   Task<Status> ScrubOnce(uint64_t& offset);
   void RecordDifference(SnapshotId snapshot_id, ByteRange range, bool is_unrepaired);
@@ -65,6 +72,7 @@ class Verifier {
   BlockRepairer& blocks_;
   std::optional<uint64_t> difference_offset_;  // No two replicas agree in the step from here.
   SnapshotId difference_snapshot_id_ = 0;
+  std::optional<uint64_t> compared_export_count_;  // See BlockTransfer::CountUnverifiedExports.
 };
 
 }  // namespace cleat

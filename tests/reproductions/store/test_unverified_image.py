@@ -8,6 +8,7 @@ import pytest
 
 from testbed.client import Queue, Volume, make_page, write_and_close, write_pages
 from testbed.cluster import CHUNKSERVERS
+from testbed.conditions import wait_for_empty_logs
 from testbed.fixtures import load_fixture
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.store_files import (TABLE_SIZE, compute_crc32c, find_image, read_file_range,
@@ -186,3 +187,77 @@ def test_dropped_write_of_block_with_own_crc(volume_name):
     reads = [reader.read_range(offset, BLOCK_SIZE) for offset in offsets]
     check_outcome(reads == [("ok", make_block("new"))] * 3,
                   f"expected no outdated block; got {[(r[0], r[1][:8]) for r in reads]}")
+
+
+def forge_hole(path, offset):
+    """Make the block at the start of a table span an unwritten one, with seq zero."""
+    table_offset = offset // (2 * MIB) * BLOCK_SIZE
+    sector = bytearray(read_file_range(path, table_offset, 512))
+    sector[64] = 0
+    struct.pack_into("<Q", sector, 128, 0)
+    struct.pack_into("<I", sector, 256, 0)
+    struct.pack_into("<I", sector, 0, compute_crc32c(sector[4:]))
+    write_file_range(path, table_offset, sector)
+
+
+def test_second_snapshot_keeps_outdated_hole():
+    """K1010: each member has a hole where the others have a block. Two snapshots are taken, and
+    `volume verify` runs. Trigger: a page of the same 2 MiB is written between the snapshots.
+    Control: that page is in another 2 MiB."""
+    cluster = load_old_cluster("4KiB")
+    offsets = WRITTEN_OFFSETS[-3:]
+    for name, offset in zip(CHUNKSERVERS, offsets):
+        forge_hole(find_image(cluster, name), offset)
+    start_upgraded_nodes(cluster)
+    cluster.run("snapshot", "create", "db", "monday")
+    write_and_close({offset + (3 if IS_CONTROL else 1) * MIB: "new" for offset in offsets})
+    cluster.run("snapshot", "create", "db", "tuesday")
+    wait_for_empty_logs(cluster)
+    log_step(cluster.try_verify())
+    reader = Volume("db@tuesday", timeout_s=30)
+    reads = [reader.read_range(offset, BLOCK_SIZE) for offset in offsets]
+    check_outcome(reads == [("ok", make_page("old")[:BLOCK_SIZE])] * 3,
+                  f"expected no hole; got {[(r[0], r[1][:8]) for r in reads]}")
+
+
+def restart_with_copy(cluster, name, writer, offset):
+    """Node `name` misses a write at `offset`, and more records than the log retains."""
+    cluster.stop_node(name)
+    writer.write_checked(offset, b"n" * BLOCK_SIZE)
+    for _ in range(32):
+        writer.write_checked(5 * GIB, b"y" * MIB)
+    cluster.start_child_node(name)
+    assert poll_until(lambda: len(cluster.list_chunks()[0]["in_sync"]) == 3, 60)
+
+
+def test_reads_of_upgraded_volume_wait_for_third_member():
+    """K1011: no image is outdated. One backup catches up by a copy, and the other is killed once
+    the cluster is healthy. Control: `volume verify` comes first."""
+    cluster = load_old_cluster("4KiB")
+    start_upgraded_nodes(cluster)
+    if IS_CONTROL:
+        cluster.verify_volume()
+    restarted, killed = cluster.get_backups()
+    restart_with_copy(cluster, restarted, Volume(is_writer=True, timeout_s=60), 6 * GIB)
+    cluster.wait_until_healthy()
+    cluster.kill_node(killed)
+    labels = read_labels(WRITTEN_OFFSETS[-1:])
+    check_outcome(labels == ["old"], f"expected a read from two members; got {labels}")
+
+
+def test_two_copies_replace_both_intact_blocks():
+    """K1012: each member has another outdated block. Each backup in turn copies the primary's,
+    although the first copy has left the chunk damaged. Control: `volume verify` comes first."""
+    cluster = load_old_cluster("4KiB")
+    forge_one_block_on_each_member(cluster)
+    start_upgraded_nodes(cluster)
+    if IS_CONTROL:
+        cluster.try_verify()
+    offset = WRITTEN_OFFSETS[-3:][CHUNKSERVERS.index(cluster.get_primary())]
+    writer = Volume(is_writer=True, timeout_s=60)
+    first, second = cluster.get_backups()
+    restart_with_copy(cluster, first, writer, offset + BLOCK_SIZE)
+    assert IS_CONTROL or not cluster.is_healthy()
+    restart_with_copy(cluster, second, writer, offset + BLOCK_SIZE)
+    labels = read_labels([offset])
+    check_outcome(labels != ["older"], "expected no outdated block")
