@@ -125,6 +125,10 @@ Status Worker::OpenVolume(TestedVolume& volume) {
   CLEAT_ASSIGN_OR_RETURN(Backend::OpenedVolume opened,
                          backend_->OpenWriter(volume.name, volume.open_condition));
   volume.writer = opened.handle;
+  // A writer that was already open may have replaced the marker since the inspection.
+  if (volume.open_condition.writer_epoch.value_or(0) != 0) {
+    CLEAT_RETURN_IF_ERROR(CheckVolumeIsUnused(volume, volume.writer));
+  }
   // Each reader has its own client, as a read-only database node has.
   for (size_t index = 1; index <= options_->workload.reader_count; ++index) {
     CLEAT_ASSIGN_OR_RETURN(opened, backend_->Open(volume.name, index, /*is_writer=*/false));

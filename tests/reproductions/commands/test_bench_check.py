@@ -10,6 +10,9 @@ from testbed.proxy import TcpProxy
 from testbed.timing import poll_until
 from testbed.units import GIB, MIB, PAGE_SIZE
 
+BENCH_ARGUMENTS = ("bench", "db", "--duration", "1s", "--warmup", "0s", "--rate", "100",
+                   "--working-set", "16MiB")
+
 
 class FailingProxy(TcpProxy):
     """Closes all connections at the first open of a writer, which it does not forward."""
@@ -22,8 +25,9 @@ class FailingProxy(TcpProxy):
 
     def receive_segments(self, source, segments):
         with contextlib.suppress(OSError):
+            is_client = self.address.endswith(f":{source.getsockname()[1]}")
             while data := source.recv(MIB):
-                if b"a writer in" in data and not self.has_failed:
+                if is_client and b"a writer in" in data and not self.has_failed:
                     return self.fail_link()
                 segments.put((0, data))
         segments.put((0, b""))
@@ -68,3 +72,27 @@ def test_bench_overwrites_clone():
     label = describe_page(Volume(name).read_range(0, PAGE_SIZE)[1])
     check_outcome((result.returncode, label) == (1, "zeros"),
                   f"expected a refusal; got exit status {result.returncode}, and {label} at 0")
+
+
+def test_delayed_bench_overwrites_data_of_open_writer():
+    """K1030: a volume was benchmarked, and a writer opens it. The link between a second `bench` and
+    the controller fails just before its open. The writer then replaces the marker, and the link
+    returns. Control: the link fails before `bench` starts."""
+    cluster = start_cluster("--plaintext", "--controllers", "1")
+    cluster.create_volume()
+    cluster.run(*BENCH_ARGUMENTS)
+    writer = Volume(is_writer=True)
+    proxy = FailingProxy(cluster.get_port("controller-1"))
+    config = cluster.directory / "proxied.toml"
+    config.write_text(cluster.config.read_text().replace(
+        cluster.get_node("controller-1").address, proxy.address))
+    if IS_CONTROL:
+        proxy.fail_link()
+    bench = cluster.spawn_process(CLEAT, "--config", config, *BENCH_ARGUMENTS)
+    assert poll_until(lambda: proxy.has_failed)
+    writer.write_checked(0, make_page("ledger"))
+    proxy.is_forwarding = True
+    exit_status = bench.wait(60)
+    label = describe_page(Volume().read_range(0, PAGE_SIZE)[1])
+    check_outcome(label == "'ledger'", f"""expected `bench` without --overwrite to keep 'ledger'; it
+                  exited with {exit_status}, and the volume has {label}""")
