@@ -8,7 +8,7 @@
 A connection never overwrites what a later client has written. It stays open, because a client that lost it would reconnect and repeat the write. A size that cannot be confirmed is refused.
 
 **Failed attempt.** The first version let any first write take over. A running client then could not overwrite the queued writes of one that was killed, as the outside check and [K69](k69-nbd-half-close.md) do.
-A takeover is now void if its client ends before it was seen to read an acknowledgment. A Unix socket does not tell which replies were read before a reset, so a client that dies within its first batch of writes is not protected.
+A takeover is now void if its client ends before it has read an acknowledgment ([K1032](k1032-void-nbd-takeover.md)).
 
 | Rejected, not built | Why |
 | --- | --- |

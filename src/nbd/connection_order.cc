@@ -104,7 +104,9 @@ void ConnectionOrder::BeginTakeover(const ClientIdentity& client) {
   const bool is_void = IsTakeoverVoid();
   latest_client_ = client;
   ++latest_client_epoch_;
-  is_takeover_confirmed_ = false;
+  is_takeover_confirmed_ = std::ranges::none_of(connections_, [&](const Connection* other) {
+    return other->client_epoch != 0 && !other->client.Matches(client);
+  });
   for (Connection* other : connections_) {
     const RangeSet ranges = std::exchange(other->latest_client_ranges, {});
     if (!is_void) {

@@ -24,7 +24,7 @@ namespace cleat::nbd {
 //     if its peer has acknowledged a byte that was sent after that write.
 //  4. A paused client cannot be told from an idle one. So a connection never overwrites what a
 //     client with a later first write has written, unless that client has ended without having
-//     been seen to read an acknowledgment.
+//     read an acknowledgment.
 // "Write" includes discards. Loop thread only.
 class ConnectionOrder {
  public:
@@ -92,7 +92,7 @@ class ConnectionOrder {
   uint64_t hangup_count_ = 0;
   ClientIdentity latest_client_;
   uint64_t latest_client_epoch_ = 0;
-  bool is_takeover_confirmed_ = false;  // That of the latest client.
+  bool is_takeover_confirmed_ = true;  // Also if the latest client has no predecessor.
 };
 
 }  // namespace cleat::nbd

@@ -15,6 +15,7 @@ constexpr uint64_t kZeroWriteBytes = 256 * kKiB;
 constexpr int kProbeSegmentCount = 2;
 constexpr Duration kMinProbeDelay = 50us;
 constexpr Duration kMaxProbeDelay = 10ms;
+constexpr Duration kAcknowledgmentPollInterval = 200us;
 
 bool WritesZeroData(const Request& request) {
   return request.type == CommandType::kWriteZeroes && (request.flags & kCommandFlagNoHole) != 0;
@@ -70,10 +71,6 @@ Task<Status> Transmission::ReceiveRequests() {
     CLEAT_CO_RETURN_IF_ERROR(co_await stream_.Receive(header));
     CLEAT_CO_ASSIGN_OR_RETURN(const Request request, ParseRequest({header.data(), header.size()}));
     if (request.type == CommandType::kDisconnect) co_return Status();
-    if (has_acknowledged_write_ && connection_order_.HasUnconfirmedTakeover(connection_) &&
-        stream_.HasPeerReadAll()) {
-      connection_order_.ConfirmTakeover(connection_);
-    }
     const ErrorCode error = ValidateRequest(request, export_);
     const uint64_t payload_bytes = request.type == CommandType::kWrite ? request.range.length : 0;
     // Writes of other connections may wait behind a request whose reply cannot be sent.
@@ -239,9 +236,14 @@ bool Transmission::HasReplies() const { return !std::ranges::all_of(replies_, st
 
 std::vector<Transmission::Reply> Transmission::TakeReplyBatch() {
   auto& [empty_replies, small_replies, bulk_replies] = replies_;
-  std::vector<Reply> batch(std::move_iterator(empty_replies.begin()),
-                           std::move_iterator(empty_replies.end()));
-  empty_replies.clear();
+  const auto acknowledgment = connection_order_.HasUnconfirmedTakeover(connection_)
+                                  ? std::ranges::find_if(empty_replies, &Reply::acknowledges_write)
+                                  : empty_replies.end();
+  const bool confirms_takeover = acknowledgment != empty_replies.end();
+  const auto end = confirms_takeover ? std::next(acknowledgment) : empty_replies.end();
+  std::vector<Reply> batch(std::move_iterator(empty_replies.begin()), std::move_iterator(end));
+  empty_replies.erase(empty_replies.begin(), end);
+  if (confirms_takeover) return batch;
   for (size_t data_bytes = 0; data_bytes < kSocketSliceBytes && HasReplies();) {
     // Small replies pass a bulk one by at most its own size.
     const bool is_bulk =
@@ -268,9 +270,22 @@ Task<> Transmission::SendReplies() {
     }
     send_status_ = co_await stream_.Send(parts);
     if (!send_status_.ok()) stream_.StopReceiving();
-    has_acknowledged_write_ |=
-        send_status_.ok() && std::ranges::any_of(batch, &Reply::acknowledges_write);
+    if (send_status_.ok() && batch.back().acknowledges_write &&
+        connection_order_.HasUnconfirmedTakeover(connection_)) {
+      co_await WaitUntilAcknowledgmentIsRead();
+    }
   }
+}
+
+// Nothing follows the acknowledgment meanwhile, so a reset shows that the client has not read it.
+Task<> Transmission::WaitUntilAcknowledgmentIsRead() {
+  has_acknowledged_write_ = true;
+  const Instant deadline = runtime_.clock.Now() + ConnectionOrder::kPredecessorTimeout;
+  while (!stream_.HasPeerReadAll() && runtime_.clock.Now() < deadline) {
+    if (stream_.IsClosed()) co_return;
+    co_await Sleep(runtime_.clock, kAcknowledgmentPollInterval);
+  }
+  connection_order_.ConfirmTakeover(connection_);
 }
 
 }  // namespace cleat::nbd

@@ -60,6 +60,7 @@ class Transmission {
   void SendReply(Reply reply, size_t queue_index = 0);
   std::vector<Reply> TakeReplyBatch();
   Task<> SendReplies();
+  Task<> WaitUntilAcknowledgmentIsRead();
   bool HasReplies() const;
 
   Runtime& runtime_;
@@ -75,7 +76,7 @@ class Transmission {
   std::array<std::deque<Reply>, 3> replies_;  // Without data, with small data, and with bulk data.
   size_t passing_bytes_ = 0;        // Small data that has been sent ahead of the first bulk reply.
   size_t queued_prefix_bytes_ = 0;  // The next reply omits them.
-  bool has_acknowledged_write_ = false;
+  bool has_acknowledged_write_ = false;  // Set only during an unconfirmed takeover.
   Status send_status_;
   Task<> sender_;
   ConnectionOrder::Connection connection_;
