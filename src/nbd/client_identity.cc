@@ -8,6 +8,7 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cstring>
 #include <filesystem>
@@ -99,24 +100,42 @@ uint32_t FindPeerInode(int fd) {
   return is_found ? response.body.idiag_inode : 0;
 }
 
-// Returns 0 if no process whose descriptors are visible has the socket.
-pid_t FindSocketOwner(uint32_t inode) {
-  using Iterator = std::filesystem::directory_iterator;
+using DirectoryIterator = std::filesystem::directory_iterator;
+
+bool HasSocket(pid_t pid, uint32_t inode) {
   const std::string target = fmt::format("socket:[{}]", inode);
   std::error_code error;
-  for (Iterator process("/proc", error); process != Iterator(); process.increment(error)) {
-    pid_t pid = 0;
-    if (!absl::SimpleAtoi(process->path().filename().native(), &pid)) continue;
-    for (Iterator fd(process->path() / "fd", error); fd != Iterator(); fd.increment(error)) {
-      if (std::filesystem::read_symlink(fd->path(), error) == target) return pid;
-    }
+  for (DirectoryIterator fd(fmt::format("/proc/{}/fd", pid), error); fd != DirectoryIterator();
+       fd.increment(error)) {
+    if (std::filesystem::read_symlink(fd->path(), error) == target) return true;
+  }
+  return false;
+}
+
+// Returns 0 if no process whose descriptors are visible has the socket, or after `timeout`.
+pid_t FindSocketOwner(uint32_t inode, Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  std::vector<pid_t> pids;
+  std::error_code error;
+  for (DirectoryIterator entry("/proc", error); entry != DirectoryIterator();
+       entry.increment(error)) {
+    if (pid_t pid = 0; absl::SimpleAtoi(entry->path().filename().native(), &pid))
+      pids.push_back(pid);
+  }
+  std::ranges::sort(pids, std::greater());  // A client that connects is usually new.
+  for (const pid_t pid : pids) {
+    if (std::chrono::steady_clock::now() >= deadline) break;
+    if (!HasSocket(pid, inode)) continue;
+    // Another thread of the client may just have forked.
+    const auto status = ReadProcessStatus(pid);
+    return status && HasSocket(status->parent_pid, inode) ? status->parent_pid : pid;
   }
   return 0;
 }
 
 }  // namespace
 
-Task<ClientIdentity> IdentifyClient(Clock& clock, int fd, std::string host) {
+Task<ClientIdentity> IdentifyClient(Clock& clock, int fd, std::string host, Duration timeout) {
   ucred peer{};
   socklen_t size = sizeof(peer);
   if (getsockopt(fd, SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0) peer.pid = 0;
@@ -128,8 +147,8 @@ Task<ClientIdentity> IdentifyClient(Clock& clock, int fd, std::string host) {
     std::atomic<bool> is_done = false;
   };
   const auto search = std::make_shared<Search>();
-  Result<std::thread> thread = StartThread([search, host, inode, pid = peer.pid] {
-    search->identity = IdentifyProcess(host, pid != 0 ? pid : FindSocketOwner(inode));
+  Result<std::thread> thread = StartThread([search, host, inode, timeout, pid = peer.pid] {
+    search->identity = IdentifyProcess(host, pid != 0 ? pid : FindSocketOwner(inode, timeout));
     search->is_done = true;
   });
   if (!thread.ok()) co_return ClientIdentity{std::move(host)};

@@ -24,7 +24,7 @@ struct ClientIdentity {
 };
 
 // Identifies the peer of the socket `fd`, whose address is `host`. The peer must still have its
-// descriptor. The search of /proc runs on another thread.
-Task<ClientIdentity> IdentifyClient(Clock& clock, int fd, std::string host);
+// descriptor. The search of /proc runs on another thread, and finds no process after `timeout`.
+Task<ClientIdentity> IdentifyClient(Clock& clock, int fd, std::string host, Duration timeout);
 
 }  // namespace cleat::nbd

@@ -102,7 +102,7 @@ Task<Result<ExportInfo>> Server::Negotiate(Session& session) {
     // After the last reply, a client may pass its socket to the kernel and exit.
     if (step.action == Negotiation::Action::kStartTransmission &&
         !negotiation.GetExport().read_only) {
-      session.client = co_await stream.IdentifyPeer();
+      session.client = co_await stream.IdentifyPeer(options_.handshake_timeout / 2);
     }
     CLEAT_CO_RETURN_IF_ERROR(co_await stream.SendBytes(std::move(step.reply)));
     if (step.action == Negotiation::Action::kStartTransmission) co_return negotiation.GetExport();

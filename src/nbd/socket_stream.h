@@ -60,8 +60,8 @@ class SocketStream {
   bool IsTcp() const { return is_tcp_; }
   // The peer's IP address. Empty for a Unix socket.
   const std::string& GetPeerHost() const { return peer_host_; }
-  Task<ClientIdentity> IdentifyPeer() {
-    return IdentifyClient(thread_.GetRuntime().clock, fd_.get(), peer_host_);
+  Task<ClientIdentity> IdentifyPeer(Duration timeout) {
+    return IdentifyClient(thread_.GetRuntime().clock, fd_.get(), peer_host_, timeout);
   }
   int64_t GetSentBytes() const { return sent_bytes_; }
   // How many of those the peer's TCP has acknowledged. A closed socket acknowledges none. TCP only.
