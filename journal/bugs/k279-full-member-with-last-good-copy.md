@@ -10,7 +10,7 @@
 
 **Cost.** Reads of the block wait (V1), and the chunk has two current copies, until space is freed, the block is overwritten, or the node is drained.
 
-**Test.** `DamagedChunkTest.FullMemberWithTheLastGoodCopyIsNotReplaced`.
+**Test.** `DamagedChunkTest.FullMemberWithTheLastGoodCopyIsNotReplaced`. It destroys the checksum too, since V7 would otherwise repair the block at once.
 
 **Fix of the wait (V7).** The damaged entry still has the block's checksum, which proves a copy right whatever its member lags by. The primary now asks a member that is not in sync for the block,
 first from its image and then with its stable records. Reads still wait if that checksum is lost too. It costs up to two reads of the damaged range on that member for each attempt.

@@ -19,14 +19,18 @@ class DamagedChunkTest : public ClusterTest {
     simulation_.RunFor(5s);
   }
 
-  void RestartWithDamagedBlock(TestNode& node) {
+  // Without its checksum, only a member that is in sync can repair the block (V7).
+  void RestartWithDamagedBlock(TestNode& node, bool loses_checksum = false) {
     node.machine->LosePower();
     SimulatedDrive& drive = node.machine->GetDrive();
     for (const std::string& name : drive.ListFileNames()) {
       const FileContents& file = *drive.FindFile(name);
       for (const uint64_t index : file.ListNonzeroBlocks()) {
-        if (file.GetBlock(index).data.view() == block_)
-          drive.CorruptByte(name, index * kBlockBytes);
+        if (file.GetBlock(index).data.view() != block_) continue;
+        drive.CorruptByte(name, index * kBlockBytes);
+        if (!loses_checksum || !name.ends_with(".image")) continue;
+        // The version and the ID of the first table sector.
+        for (const uint64_t offset : {4, 8}) drive.CorruptByte(name, offset);
       }
     }
     StartNode(node);
@@ -83,7 +87,7 @@ TEST_F(DamagedChunkTest, FullMemberWithTheLastGoodCopyIsNotReplaced) {
     ASSERT_TRUE(simulation_.RunUntilDone(volume_->Write(offset, bytes, 30s)).ok());
   }
   simulation_.RunFor(5s);
-  for (const size_t index : {0, 1}) RestartWithDamagedBlock(nodes_[index]);
+  for (const size_t index : {0, 1}) RestartWithDamagedBlock(nodes_[index], /*loses_checksum=*/true);
   ASSERT_EQ(ReadByte(0), StatusCode::kTimeout);
   StartNode(AddNode("spare", nodes_[2].rack));
   simulation_.RunFor(60s);
