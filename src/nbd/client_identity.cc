@@ -48,8 +48,9 @@ std::optional<ProcessStatus> ReadProcessStatus(pid_t pid) {
 
 // A program that has become a daemon is forked too, but has a parent with another name.
 ClientIdentity IdentifyProcess(std::string host, pid_t pid) {
-  if (const auto status = ReadProcessStatus(pid);
-      status && (status->flags & kForkedWithoutExecFlag) != 0) {
+  const auto status = ReadProcessStatus(pid);
+  if (!status) return {std::move(host)};  // A hidden process may be any client's worker.
+  if ((status->flags & kForkedWithoutExecFlag) != 0) {
     const auto parent = ReadProcessStatus(status->parent_pid);
     if (parent && parent->name == status->name) {
       return {std::move(host), status->parent_pid, /*is_worker=*/true};
