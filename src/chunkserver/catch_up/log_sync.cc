@@ -68,8 +68,8 @@ Task<Status> LogSync::StartEpoch(MergedLog log, StartOptions options) {
 Task<Status> LogSync::StageNewRecords(std::vector<Record> records) {
   for (;; session_.RecordStep()) {
     std::erase_if(records, [this](const Record& record) {
-      return replica_.GetRecordLog().FindRecord(record.header.epoch, record.header.seq) ==
-             RecordPresence::kDurable;
+      return replica_.GetRecordLog().FindRecord(record.header.epoch, record.header.seq) !=
+             RecordPresence::kAbsent;
     });
     if (records.empty()) co_return Status();
     const auto count = static_cast<ptrdiff_t>(std::min<size_t>(records.size(), kMaxFetchRecords));

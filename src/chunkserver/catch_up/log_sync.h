@@ -36,7 +36,7 @@ class LogSync {
 
   // Makes `log` durable and starts its epoch.
   Task<Status> StartEpoch(MergedLog log, StartOptions options);
-  // Makes those of `records` durable that are not yet. They belong to the epoch, before its start.
+  // Stages those of `records` that are absent. They belong to the epoch, before its start.
   Task<Status> StageNewRecords(std::vector<Record> records);
   // Fetches the records whose local payload is lost, as far as a source has them and the log has
   // room. A checkpoint would turn them into damaged blocks, which cover their neighbors' bytes too.
