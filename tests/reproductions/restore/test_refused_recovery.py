@@ -46,4 +46,4 @@ def test_refused_recovery_deletes_snapshot():
     assert describe_page(Volume().read_range(0, PAGE_SIZE)[1]) == "'new'"
     names = [entry["name"] for entry in cluster.get_report("snapshot", "list", "db")["snapshots"]]
     check_outcome(names == ["tuesday"], f"""expected snapshot tuesday to survive the refusal
-                  '{get_output(recovery)}'; the volume has every write, and the snapshots {names}""")
+                  '{get_output(recovery)}'; got the snapshots {names}""")
