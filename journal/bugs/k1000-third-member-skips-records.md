@@ -10,6 +10,6 @@
 
 **Rejected.** Detecting it at the follower: after one more epoch, the log has grown past its checkpoint.
 
-**Limit.** By reading, that member still keeps a marker that the others have lost, so its cut of a snapshot that was pending then can differ.
+**Limit.** That member still keeps a marker that the others have lost: [K1006](k1006-earlier-cut-on-third-member.md).
 
 **Test.** `CheckpointedWriteTest.OldPrimarySkipsNoLaterRecord`.

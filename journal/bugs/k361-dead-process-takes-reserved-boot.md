@@ -12,6 +12,6 @@ and reserved the next boot count for it. The dead process then registered with t
 **Second fix.** A request that the network delivered only after the reset still ended the reservation. The reserved boot count now exceeds the directory's own. A damaged identity file does not have the dead process's count, so after a reset the leader also
 asks any other process on the old disk to raise its boot count first, which only a live one can do.
 
-**Limit.** With a damaged identity file, a change of leader between the reset and the late request still ends the reservation, by reading. `cleat status` then gives `cleat node replace-disk`.
+**Limit.** With a damaged identity file, a change of leader between the reset and the late request still ends the reservation, by reading (K1007). `cleat status` then gives `cleat node replace-disk`.
 
 **Tests.** `DamagedStoreTest.RegistrationOfDeadProcessDoesNotExcludeItsSuccessor` and `RegistrationThatArrivesAfterTheResetDoesNotExcludeTheNode`.

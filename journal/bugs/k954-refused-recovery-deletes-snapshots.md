@@ -9,6 +9,6 @@
 **Fix.** The leader only announces the IDs in the summary, and stores the deletion once every source has saved them. A refusal withdraws the announcement, and only a later restore takes an announced ID as lost.
 A recovery whose chunks need none any more now fails, instead of reporting success.
 
-**Limits.** The deletion and the chunks' records are still separate transactions. If the state changes during the first, the error names the deleted snapshots. A source that stays stopped from a refusal until a restore makes that restore delete them.
+**Limits (K1008).** The deletion and the chunks' records are still separate transactions. If the state changes during the first, the error names the deleted snapshots. A source that stays stopped from a refusal until a restore makes that restore delete them.
 
 **Tests.** `RecoveryLossTest.RefusedRecoveryDeletesNoSnapshot`, and `test_refused_recovery_deletes_snapshot` with real processes.

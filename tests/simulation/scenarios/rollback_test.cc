@@ -2,7 +2,9 @@
 
 #include "chunkserver/peer_messages.h"
 #include "rpc/client_messages.h"
+#include "rpc/snapshot_methods.h"
 #include "simulation/harness/message_decoding.h"
+#include "simulation/harness/snapshot_workload.h"
 #include "simulation/scenarios/scenario_test.h"
 
 namespace cleat {
@@ -147,6 +149,55 @@ TEST_F(CheckpointedWriteTest, OldPrimarySkipsNoLaterRecord) {
   ASSERT_TRUE(IsOk(cluster->RunTask(writer.ResolveWrites(30s))));
   cluster->StartNode(primary);
   CheckContents();
+}
+
+// K1006, which tests/simulation/open_bugs.txt runs as an expected failure.
+// Only the old primary keeps a cut that the leader has not heard of.
+TEST_F(CheckpointedWriteTest, DISABLED_OldPrimaryKeepsNoEarlierCut) {
+  StartCluster({}, /*cell_count=*/4, kBlockBytes);
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  SnapshotWorkload snapshots(*cluster, *volume);
+  ASSERT_TRUE(IsOk(cluster->RunTask(snapshots.CreateSnapshot()).status()));
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 1}))));
+  Node& primary = FindPrimary();
+  const std::vector<Node*> backups = FindBackups();
+  simulation.RunFor(2s);
+  std::vector<DriveSnapshot> disks;
+  disks.reserve(backups.size());
+  for (Node* backup : backups) disks.push_back(backup->machine.GetDrive().TakeSnapshot());
+  cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& sent) {
+    return MatchResponse(sent, kMarkSnapshots) ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  auto creation = snapshots.CreateSnapshot();
+  simulation.RunFor(10ms);
+  for (size_t index = 0; index < backups.size(); ++index) {
+    backups[index]->machine.LosePower();
+    backups[index]->ReplaceDisk(disks[index]);
+    cluster->GetReplicaMonitor().ForgetReplicas(ComputeNodeId(backups[index]->GetName()));
+  }
+  cluster->GetMonitor().ObserveRollback();
+  simulation.RunFor(10s);
+  primary.machine.LosePower();
+  cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& sent) {
+    return MatchMessage(sent, kMarkSnapshots) ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  for (Node* backup : backups) cluster->StartNode(*backup);
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 1}))));
+  cluster->SetMessageFilter(nullptr);
+  const Result<SnapshotId> id = cluster->RunTask(std::move(creation));
+  ASSERT_TRUE(IsOk(id.status()));
+  ASSERT_TRUE(IsOk(cluster->RunTask(snapshots.CheckSnapshot(*id))));
+  cluster->StartNode(primary);
+  WaitUntilHealthy();
+  while (&FindPrimary() != &primary) {
+    Node& other = FindPrimary();
+    other.machine.LosePower();
+    simulation.RunFor(3s);
+    cluster->StartNode(other);
+    simulation.RunFor(3s);
+    ASSERT_LT(simulation.GetTime(), 120s);
+  }
+  EXPECT_TRUE(IsOk(cluster->RunTask(snapshots.CheckSnapshot(*id))));
 }
 
 }  // namespace
