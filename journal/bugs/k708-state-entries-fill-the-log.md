@@ -19,4 +19,4 @@ By calculation, 84,000 whole bitmaps take under a sixth of the default log's bud
 
 **Cost.** While the entries exceed their budget, catch-up has up to half of its reserve less.
 
-**Tests.** `GrownStateTest`, whose disabled case shows the remainder. `test_layer_lists_fill_log`, which now takes snapshots until one is refused, `test_scattered_writes_fill_log_with_bitmaps`, `test_clones_within_limits_leave_log_space_for_writes`.
+**Tests.** `GrownStateTest`, whose disabled case shows the remainder. `test_layer_lists_fill_log`, which now takes snapshots until one is refused (the 25th to 27th in 13 runs; it requires 20), `test_scattered_writes_fill_log_with_bitmaps`, `test_clones_within_limits_leave_log_space_for_writes`.

@@ -27,7 +27,7 @@ def test_layer_lists_fill_log():
             result = cluster.run("snapshot", "create", "large", f"s{snapshot_index}", check=False)
             if result.returncode != 0:
                 assert "no room for the state of more snapshots" in result.stderr, result.stderr
-                assert snapshot_index >= 10, f"snapshot {snapshot_index} was refused needlessly"
+                assert snapshot_index >= 20, f"snapshot {snapshot_index} was refused needlessly"
                 log_step(f"snapshot {snapshot_index} was refused")
                 break
     first_epoch = cluster.get_epoch()

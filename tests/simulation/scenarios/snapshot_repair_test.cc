@@ -93,6 +93,33 @@ TEST_F(SnapshotRepairTest, RepairCombinesFragments) {
   EXPECT_EQ(repaired->view(), expected->view());
 }
 
+// K1014.
+TEST_F(SnapshotRepairTest, DISABLED_FullMemberWithTheLastGoodCopyServesASnapshot) {
+  constexpr size_t kCellCount = 512;
+  StartCluster({.store = {.log_bytes = kMiB}}, kCellCount, 16 * kKiB);
+  snapshots_.emplace(*cluster, *volume);
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 1}))));
+  const auto handle =
+      *cluster->RunTask(snapshots_->OpenSnapshot(*cluster->RunTask(snapshots_->CreateSnapshot())));
+  const auto read_block = [&](Duration timeout) {
+    return cluster->RunTask(handle->Read({0, kBlockBytes}, timeout));
+  };
+  frozen_block_ = read_block(15s)->view();
+  simulation.RunFor(2s);
+  const std::vector<Node*> backups = FindBackups();
+  SimulatedDrive& drive = backups[1]->machine.GetDrive();
+  drive.GetOptions().capacity_bytes = drive.GetUsedBytes();
+  for (size_t cell = 1; cell < kCellCount; ++cell) {
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({cell, cell + 1}))));
+  }
+  for (Node* node : {&FindPrimary(), backups[0]}) ASSERT_TRUE(CorruptFrozenBlock(*node));
+  const Status status = read_block(15s).status();
+  drive.GetOptions().capacity_bytes = DriveOptions().capacity_bytes;
+  ASSERT_TRUE(IsOk(read_block(60s).status()));
+  EXPECT_TRUE(IsOk(status)) << "the snapshot's read waited for free space";
+}
+
 TEST_F(SnapshotRepairTest, ReadWaitsForRepairOfPrimary) {
   StartWithSnapshots(/*scrub_interval=*/1000h);
   Node& primary = FindPrimary();
