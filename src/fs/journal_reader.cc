@@ -1,7 +1,5 @@
 #include "fs/journal_reader.h"
 
-#include <absl/hash/hash.h>
-
 namespace cleat::cleatfs {
 namespace {
 
@@ -11,8 +9,6 @@ constexpr uint64_t kFirstReadBytes = 1 * kKiB;
 // mount's reads are too small to make event loops spin.
 constexpr uint64_t kIdleRefreshCount = 8;
 constexpr uint64_t kReadGrowthFactor = 16;
-// For the controller's answer. Comparing the journal instead takes a read of all of it.
-constexpr Duration kRecoveryCheckTimeout = 2s;
 
 bool IsExpectedHeader(const EntryHeader& header, const JournalPosition& position) {
   if (header.file_system_id != position.superblock.file_system_id ||
@@ -64,8 +60,8 @@ Task<Status> JournalReader::Refresh(Duration timeout) {
   co_return Status();
 }
 
-Task<Result<std::optional<EntryKind>>> JournalReader::ApplyEntries(
-    JournalState& state, Duration timeout, std::optional<uint64_t> end_sequence) {
+Task<Result<std::optional<EntryKind>>> JournalReader::ApplyEntries(JournalState& state,
+                                                                   Duration timeout) {
   JournalPosition& position = state.position;
   // Each read starts at an entry, because the entry that ends the journal may change at any time.
   const bool is_idle = ++refresh_count_since_entry_ > kIdleRefreshCount;
@@ -73,9 +69,6 @@ Task<Result<std::optional<EntryKind>>> JournalReader::ApplyEntries(
     const ByteRange range = {position.GetVolumeOffset(),
                              std::min(read_bytes, position.GetRemainingBytes())};
     CLEAT_CO_ASSIGN_OR_RETURN(const std::string window, co_await ReadBytes(range, timeout));
-    const std::optional<WriterEpoch> earlier_verified_epoch = verified_epoch_;
-    if (!end_sequence) CLEAT_CO_RETURN_IF_ERROR(co_await CheckHistory(state, timeout));
-    if (verified_epoch_ != earlier_verified_epoch) continue;  // The window may precede that epoch.
     read_bytes = std::min(read_bytes * kReadGrowthFactor, kMaxJournalRequestBytes);
     std::string_view bytes = window;
     while (const std::optional<EntryHeader> header = ConsumeStruct<EntryHeader>(bytes)) {
@@ -92,41 +85,10 @@ Task<Result<std::optional<EntryKind>>> JournalReader::ApplyEntries(
         co_return status.WithContext(fmt::format("journal entry {}", position.sequence));
       }
       refresh_count_since_entry_ = 0;
-      state.history_hash = absl::HashOf(state.history_hash, ViewBytes(*header));
       position.Advance(payload.size());
-      if (position.sequence == end_sequence) co_return EntryKind::kRecords;
       bytes.remove_prefix(payload.size());
     }
   }
-}
-
-// The history after a forced recovery reuses the sequence numbers, inodes and blocks of the entries
-// that it has lost. It does no harm if it has lost none that this reader has applied.
-Task<Status> JournalReader::CheckHistory(const JournalState& state, Duration timeout) {
-  const WriterEpoch epoch = volume_.GetObservedWriterEpoch();
-  if (epoch == verified_epoch_) co_return Status();
-  if (is_loaded_ && &state == &state_) {
-    const Status status =
-        co_await volume_.CheckNoForcedRecovery(std::min(timeout, kRecoveryCheckTimeout));
-    if (status.code() != StatusCode::kTimeout) co_return status;
-    CLEAT_CO_ASSIGN_OR_RETURN(const bool has_entries, co_await HasAppliedEntries(timeout));
-    if (has_entries && volume_.GetObservedWriterEpoch() == epoch) {
-      verified_epoch_ = epoch;
-      recovery_check_ = volume_.CheckNoForcedRecovery(kNoTimeout);
-      co_return Status();
-    }
-  }
-  co_return co_await volume_.CheckNoForcedRecovery(timeout);
-}
-
-Task<Result<bool>> JournalReader::HasAppliedEntries(Duration timeout) {
-  const JournalPosition& position = state_.position;
-  CLEAT_CO_ASSIGN_OR_RETURN(const Superblock stored, co_await ReadSuperblock(volume_, timeout));
-  // The next generation is derived from this one, and has the other region.
-  if (stored.generation - position.superblock.generation > 1) co_return false;
-  JournalState copy = {.position = {.superblock = position.superblock}};
-  CLEAT_CO_RETURN_IF_ERROR((co_await ApplyEntries(copy, timeout, position.sequence)).status());
-  co_return copy.position.sequence == position.sequence&& copy.history_hash == state_.history_hash;
 }
 
 Task<Result<std::string>> JournalReader::ReadBytes(ByteRange range, Duration timeout) {
@@ -136,6 +98,8 @@ Task<Result<std::string>> JournalReader::ReadBytes(ByteRange range, Duration tim
     CLEAT_CO_ASSIGN_OR_RETURN(const Buffer data, co_await volume_.Read(part, timeout));
     bytes += data.view();
   }
+  // The new history reuses the sequence numbers, inodes and blocks of the entries that it has lost.
+  CLEAT_CO_RETURN_IF_ERROR(co_await volume_.CheckNoForcedRecovery(timeout));
   co_return bytes;
 }
 

@@ -14,7 +14,6 @@ Task<Result<Superblock>> ReadSuperblock(Volume& volume, Duration timeout);
 struct JournalState {
   Metadata metadata;
   JournalPosition position;
-  size_t history_hash = 0;  // Of the headers, and so the CRCs, of this generation's entries.
 };
 
 // Loads the metadata and follows its journal, even while a writer changes it. Not thread-safe.
@@ -32,24 +31,14 @@ class JournalReader {
 
  private:
   // Applies entries to `state`. Returns the kind of the entry that ends the journal, or nothing if
-  // the expected entry is not there. With `end_sequence`, it stops before that entry, returns
-  // kRecords, and makes no check for a forced recovery.
-  Task<Result<std::optional<EntryKind>>> ApplyEntries(JournalState& state, Duration timeout,
-                                                      std::optional<uint64_t> end_sequence = {});
-  // Succeeds if the completed reads continue the history of `state`. If it has changed
-  // `verified_epoch_`, that holds only for later reads.
-  Task<Status> CheckHistory(const JournalState& state, Duration timeout);
-  // Whether the volume's journal still has exactly the entries that `state_` has applied.
-  Task<Result<bool>> HasAppliedEntries(Duration timeout);
+  // the expected entry is not there.
+  Task<Result<std::optional<EntryKind>>> ApplyEntries(JournalState& state, Duration timeout);
   Task<Result<std::string>> ReadBytes(ByteRange range, Duration timeout);
 
   Volume& volume_;
   JournalState state_;
   bool is_loaded_ = false;
   uint64_t refresh_count_since_entry_ = 0;
-  // The writer epoch for which HasAppliedEntries has replaced the controller's answer.
-  std::optional<WriterEpoch> verified_epoch_;
-  Task<Status> recovery_check_;  // Fails the volume if that answer reports a forced recovery.
 };
 
 }  // namespace cleat::cleatfs

@@ -33,9 +33,9 @@ Task<Errno> PromotionHandler::WaitForPromotion(fuse_req_t request, Status& resul
 
 Task<> PromotionHandler::PromoteMount(std::weak_ptr<fuse_req_t> caller, Promise<Status> result) {
   // A caller outside this PID namespace cannot be inspected, so any signal counts.
-  const auto is_abandoned = [&caller] {
+  const auto is_abandoned = [this, &caller] {
     const std::shared_ptr<fuse_req_t> request = caller.lock();
-    if (!request) return true;
+    if (!request || context_.notifier.IsStopped()) return true;
     const pid_t thread_id = GetThreadId(*request);
     return thread_id == 0 ? fuse_req_interrupted(*request) != 0 : IsThreadKilled(thread_id);
   };

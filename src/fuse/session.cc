@@ -62,6 +62,12 @@ dev_t GetDeviceNumber(const std::filesystem::path& directory) {
   return makedev(attributes.stx_dev_major, attributes.stx_dev_minor);
 }
 
+// As after an unmount.
+bool HasConnectionEnded(fuse_session* session) {
+  pollfd entry{.fd = fuse_session_fd(session)};
+  return poll(&entry, 1, /*timeout=*/0) > 0 && (entry.revents & POLLERR) != 0;
+}
+
 // Replaces the session's descriptor with one that reports POLLERR. fuse_session_unmount then
 // unmounts nothing, and only frees its copy of the path, which no other call does.
 bool CloseConnection(fuse_session* session) {
@@ -169,7 +175,9 @@ Task<Status> FuseSession::ServeVolume(IoThread& thread, Mount::VolumeOpener open
   const auto open = Mount::Open(std::move(open_volume), clock, mode, options_.cache_bytes);
   // An open that outlived a stop request would fence the running writer, or a later one.
   while (!co_await WaitWithTimeout(clock, open, kStopCheckInterval)) {
-    if (stop.IsSet()) co_return Status(StatusCode::kCancelled, "stopped before it was mounted");
+    if (stop.IsSet() || HasConnectionEnded(session_)) {
+      co_return Status(StatusCode::kCancelled, "stopped before it was mounted");
+    }
   }
   CLEAT_CO_ASSIGN_OR_RETURN(const auto mount, co_await open);
   const Status status = co_await ServeFileSystem(thread, *mount, std::move(report_ready), stop);

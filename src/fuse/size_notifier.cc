@@ -142,7 +142,8 @@ Task<Errno> SizeNotifier::PrepareAttributeReply(InodeNumber number, pid_t thread
   if (reload_.number == 0 || thread_id != reload_.process_id) {
     if (!NeedsReload(number)) known_inodes_[number].awaits_retry = false;
     // A retry must be fast, because each size notification during it causes another.
-    bool needs_caller = thread_id != 0 && known_inodes_[number].awaits_retry;
+    bool needs_caller =
+        known_inodes_[number].awaits_retry && CanReloadThroughCaller(number, thread_id, uses_size);
     if (!needs_caller) needs_caller = co_await ReloadIfStale(number, thread_id) != 0;
     if (needs_caller) {
       const Errno error = co_await ReloadThroughCaller(number, thread_id, uses_size);
@@ -282,12 +283,9 @@ Task<Errno> SizeNotifier::ReloadThroughCaller(InodeNumber number, pid_t thread_i
   co_await WaitForLookups(number);
   const Semaphore::Permit permit = co_await update_limit_.Acquire();
   co_await WaitForBarriers(number);
-  // No timeout shows that a hidden thread has applied its reply.
-  if (IsThreadHidden(thread_id) || !NeedsReload(number) || HasPendingMove(number)) co_return ESTALE;
+  if (!NeedsReload(number) || !CanReloadThroughCaller(number, thread_id, uses_size))
+    co_return ESTALE;
   KnownInode& known = known_inodes_[number];
-  // The kernel discards replies from the start of a truncation, before the mount can know of it.
-  const bool may_be_resized = known.has_refused_resize || writable_inodes_.contains(number);
-  if (may_be_resized && !uses_size) co_return ESTALE;
   const Reply current = {FindSize(number)->size_bytes, GetAccessState(number), clock_.Now()};
   const auto previous = known.last_replies.extract(thread_id);
   const bool has_conflict = std::ranges::any_of(known.last_replies, [&](const auto& entry) {
@@ -311,7 +309,7 @@ Task<Errno> SizeNotifier::ReloadThroughCaller(InodeNumber number, pid_t thread_i
   }
   std::erase_if(known.names, is_earlier_name);
   known.max_size_bytes = current.size_bytes;
-  if (!may_be_resized && known.access_state != current.access_state) {
+  if (!MayBeResized(number) && known.access_state != current.access_state) {
     known.access_state = current.access_state;
     known.has_access_state_from_caller = true;
   }
@@ -319,6 +317,16 @@ Task<Errno> SizeNotifier::ReloadThroughCaller(InodeNumber number, pid_t thread_i
   known.awaits_retry = false;
   barriers_[thread_id] = {.number = number, .expiry = WaitForReplyUse(thread_id)};
   co_return 0;
+}
+
+// No timeout shows that a hidden thread has applied its reply.
+bool SizeNotifier::CanReloadThroughCaller(InodeNumber number, pid_t thread_id, bool uses_size) {
+  return !IsThreadHidden(thread_id) && !HasPendingMove(number) &&
+         (uses_size || !MayBeResized(number));
+}
+
+bool SizeNotifier::MayBeResized(InodeNumber number) const {
+  return known_inodes_.at(number).has_refused_resize || writable_inodes_.contains(number);
 }
 
 bool SizeNotifier::HasPendingMove(InodeNumber number) {

@@ -136,6 +136,10 @@ class SizeNotifier {
   // Succeeds if the kernel will apply the next reply to this thread, or an equal one. Otherwise
   // fails with ESTALE, and prepares for a retry, which the kernel itself makes for a path.
   Task<Errno> ReloadThroughCaller(InodeNumber number, pid_t thread_id, bool uses_size);
+  // These two require a known inode.
+  bool CanReloadThroughCaller(InodeNumber number, pid_t thread_id, bool uses_size);
+  // The kernel discards replies from the start of a truncation, before the mount can know of it.
+  bool MayBeResized(InodeNumber number) const;
   // Whether a lookup in an earlier parent may still move the directory back.
   bool HasPendingMove(InodeNumber number);
   // Waits until no such lookup of a thread in the mount's PID namespace is in progress.

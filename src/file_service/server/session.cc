@@ -19,6 +19,19 @@ Errno StoreResult(const T& result, const Buffer& shared_data) {
   return 0;
 }
 
+bool ChangesContents(const Request& request) {
+  using enum Operation;
+  return request.operation == kWrite || request.operation == kTruncate ||
+         request.operation == kAllocate;
+}
+
+// For a request with a path. A mode counts as part of a name.
+bool ChangesNames(const Request& request) {
+  using enum Operation;
+  if (request.operation == kOpen) return (request.flags & O_CREAT) != 0;
+  return request.operation != kStatPath && request.operation != kCheckAccess;
+}
+
 // Removes one null-terminated string from the front of `shared_bytes`.
 std::optional<std::string> ConsumePath(std::string_view& shared_bytes) {
   const size_t length = shared_bytes.substr(0, kMaxPathBytes + 1).find('\0');
@@ -65,12 +78,17 @@ Task<Reply> Session::ExecuteRequest(Request request, Buffer shared_data, bool is
                                     int socket_fd) {
   Reply reply;
   if (request.operation >= Operation::kClose) {
-    reply = co_await ExecuteFileRequest(request, std::move(shared_data), is_serial);
+    Task<Reply> task = ExecuteFileRequest(request, std::move(shared_data), is_serial);
+    if (ChangesContents(request))
+      task = service_.active_changes.TrackChange(socket_fd, std::move(task));
+    reply = co_await task;
   } else if (request.operation >= Operation::kStatPath) {
     const bool is_writer = mount_.GetWriter() != nullptr;
     reply = co_await ExecutePathRequest(request, std::move(shared_data));
     // Later requests would pass one that waited for the lease before it took effect (L3).
     if (is_writer) {
+      // Such a change may publish any file, so no write of a dead process may follow its reply.
+      if (ChangesNames(request)) co_await service_.active_changes.WaitForEndedChannels();
       if (const Errno error = co_await mount_.ConfirmMetadata()) reply = {error};
     }
   } else if (request.operation == Operation::kPromote) {

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "file_service/channel_setup.h"
+#include "file_service/server/active_changes.h"
 #include "file_service/server/path_operations.h"
 
 namespace cleat::file_service {
@@ -12,6 +13,7 @@ struct ServiceState {
   cleatfs::Mount& mount;
   Executor& executor;
   ContentOperations contents{mount, executor};
+  ActiveChanges active_changes;
   RandomId capability_key = GenerateRandomId();
   uint64_t last_handle = 0;
 };

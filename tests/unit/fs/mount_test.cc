@@ -260,18 +260,6 @@ TEST_F(MountTest, PromotionBesideFormatLeavesNoWriterOfErasedFiles) {
   EXPECT_EQ(outcomes.size(), 2);
 }
 
-TEST_F(MountTest, ReaderWithoutControllerFollowsNextWriter) {
-  storage.answers_recovery_checks = false;
-  for (const char* name : {"first", "second"}) {
-    RestartWriter();
-    const InodeNumber file = CreateFile(name, name);
-    Task<ReadResult> read = replica_->Read(file, {0, kKiB});
-    scheduler.RunFor(3s);
-    ASSERT_TRUE(read.IsDone());
-    EXPECT_EQ(read.TakeResult().data.view(), name);
-  }
-}
-
 TEST_F(MountTest, ReaderWithoutControllerFollowsNoOtherHistory) {
   RestartWriter();
   const std::string earlier_bytes = storage.bytes;

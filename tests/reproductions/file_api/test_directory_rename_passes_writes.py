@@ -1,0 +1,66 @@
+"""A rename in the file daemon, after the death of a process with queued writes."""
+
+import os
+import time
+
+from harness.command import BUILD_DIRECTORY
+from testbed.cluster import start_cluster
+from testbed.file_daemon import PFS_RDWR, load_libpfsd, mount_volume, start_file_daemon
+from testbed.mounts import create_file_system, start_mount
+from testbed.outcome import IS_CONTROL, check_outcome, log_step
+from testbed.processes import start_python
+
+PAGE_BYTES, QUEUE_COUNT, QUEUE_DEPTH = 4096, 8, 128
+FILE_BYTES = PAGE_BYTES * QUEUE_COUNT * QUEUE_DEPTH
+WRITER_SOURCE = f"""
+import os, sys, time
+from ctypes import *
+library = CDLL(sys.argv[1])
+filesystem, file = c_void_p(), c_void_p()
+assert library.cleat_attach_filesystem(sys.argv[2].encode(), int(sys.argv[3]),
+                                       byref(filesystem)) == 0
+assert library.cleat_open_file(filesystem, b"staging/table", os.O_RDWR, 0, byref(file)) == 0
+for queue_index in range({QUEUE_COUNT}):
+    queue = c_void_p()
+    assert library.cleat_create_file_queue(filesystem, {QUEUE_DEPTH}, byref(queue)) == 0
+    for index in range({QUEUE_DEPTH}):
+        offset = (queue_index * {QUEUE_DEPTH} + index) * {PAGE_BYTES}
+        assert library.cleat_submit_file_write(file, queue, c_uint64(offset), b"n" * {PAGE_BYTES},
+                                               c_size_t({PAGE_BYTES}), None) == 0
+time.sleep(0.5)
+os.kill(os.getpid(), 9)
+"""
+CLEAT_OPEN_WRITER = 1
+
+
+def test_directory_rename_follows_writes_of_killed_process():
+    """K1022: a process is killed with queued overwrites of staging/table, on a volume with an IOPS
+    limit. Another then renames the directory, and a reader reads the file twice under its new name.
+    Control: the file itself is renamed."""
+    cluster = start_cluster("--controllers", 1)
+    create_file_system(cluster)
+    socket_path, _ = start_file_daemon(cluster, "writer")
+    library = load_libpfsd()
+    assert mount_volume(library, socket_path, PFS_RDWR) == 0
+    assert library.pfsd_mkdir(b"/db/staging", 0o755) == 0
+    descriptor = library.pfsd_open(b"/db/staging/table", os.O_RDWR | os.O_CREAT, 0o644)
+    assert library.pfsd_pwrite(descriptor, b"o" * FILE_BYTES, FILE_BYTES, 0) == FILE_BYTES
+    reader, _ = start_mount(cluster, "reader", "--read-only")
+    cluster.run("volume", "limit", "db", "--iops", 100)
+    time.sleep(3)
+    process = start_python(WRITER_SOURCE, BUILD_DIRECTORY / "lib/libcleat.so", socket_path,
+                           CLEAT_OPEN_WRITER)
+    assert process.wait() == -9
+    log_step("killed")
+    if IS_CONTROL:
+        assert library.pfsd_rename(b"/db/staging/table", b"/db/table") == 0
+    else:
+        assert library.pfsd_rename(b"/db/staging", b"/db/final") == 0
+    log_step("renamed")
+    source = os.open(reader / ("table" if IS_CONTROL else "final/table"), os.O_RDONLY)
+    first_count = os.pread(source, FILE_BYTES, 0).count(b"n") // PAGE_BYTES
+    log_step("read")
+    assert library.pfsd_fsync(descriptor) == 0
+    final_count = os.pread(source, FILE_BYTES, 0).count(b"n") // PAGE_BYTES
+    check_outcome(first_count == final_count, f"""expected no change after the rename; the file had
+                  {first_count} new pages then, and {final_count} later""")
