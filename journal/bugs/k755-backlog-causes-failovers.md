@@ -1,4 +1,4 @@
-# K755: a backlog over many chunks causes failovers
+# K755: a backlog over many chunks causes failovers (narrowed, still open)
 
 **Found by** an independent test of storms (model-run).
 
@@ -21,7 +21,11 @@ The writer would have reported the primary after 8 s instead, so the primary ans
 
 **Failed attempt.** At first a log write of over 1 s still counted as a hang, and log space for only 10 s. The reproduction then had 1,564 failovers, against 3,445 before.
 
+**Later.** A backup also reports a fetch or a start that waits beside a full log. That extends a recovery to 10 s, and suspends the rule for slow links.
+
+**What remains.** Of 20 runs on an overloaded machine, 13 had no failover, six had 1 to 7, and one had 119. Most of those also had planned handovers, probably from [K991](k991-full-logs-make-nodes-slow.md), whose recoveries can fail under the backlog.
+
 **Cost.** One hung log write among others that complete now ends the epoch after 5 s instead of 1 s. A slow disk with a full log loses its primaries only through the slow-node detector.
 The queues are as long as before, so a real failover under such a backlog can still take several epochs.
 
-**Tests.** `SaturatedDiskTest.LongQueuesOfTheLogsCauseNoFailover` and `test_backlog_on_many_chunks_causes_failovers`, which still fails in about half of its runs, with up to 120 failovers.
+**Tests.** `SaturatedDiskTest.LongQueuesOfTheLogsCauseNoFailover` and `test_backlog_on_many_chunks_causes_failovers`, an intermittent expected failure.

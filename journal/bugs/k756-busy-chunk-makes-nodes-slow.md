@@ -11,10 +11,10 @@ failed twice. In the run that was examined no replica moved, but the chunk's nod
 Accepting a single such node would hide a slow disk under the only busy primary.
 
 **Fix.** Nodes now report the load of their disks separately, which is equal for the three replicas of a chunk. A disk with 1.5 times the median load is not judged if half of the others with such a load have a similar latency.
-Reads load only the primary, so a disk is not judged either, below 256 ms, at twice the load that any disk has recently served without a delay.
+A second rule, for floods of reads, caused [K1031](k1031-reads-hide-slow-disk.md) and was removed.
 
 **Second failed attempt.** That rule first compared single seconds, and counted no checkpoint as load. It passed one run, and then failed ten on an overloaded machine: a disk that checkpoints has a long queue, and logs little. It now compares decaying peaks.
 
-**Cost.** Two slow disks under the same busy chunk hide each other while it is busy. So does a flood of reads hide a disk below 256 ms. A node of 0.3.0 reports no such load, and is judged as before.
+**Cost.** Two slow disks under the same busy chunk hide each other while it is busy. A node of 0.3.0 reports no such load, and is judged as before.
 
 **Tests.** `SaturatedDiskTest.BusyChunkMakesNoNodeSlow`, `SlowDiskUnderTheOnlyBusyPrimaryIsFound` and `test_busy_chunk_evicts_replicas_of_healthy_nodes`. [K991](k991-full-logs-make-nodes-slow.md) remains.

@@ -187,8 +187,10 @@ Duration PrimaryCaller::GetOldestCallDelay(Instant now) const {
 bool PrimaryCaller::IsPathCongested(Instant now) const {
   if (!primary_ || server_ != primary_) return false;
   return std::ranges::any_of(std::array{Lane::kBacklog, Lane::kBulk}, [&](Lane lane) {
-    return primary_->GetMonitor(lane, /*is_read=*/false).GetSendProgressTime() >
-           now - kPathCongestionLifetime;
+    const CallMonitor& monitor = primary_->GetMonitor(lane, /*is_read=*/false);
+    const Instant time = monitor.IsLossy() ? monitor.GetChannel()->GetPeerDelayTime()
+                                           : monitor.GetSendProgressTime();
+    return time > now - kPathCongestionLifetime;
   });
 }
 
@@ -390,9 +392,10 @@ void PrimaryCaller::RecordProgress(const PrimaryCall& oldest, Instant now) {
   // lossy link on which a write barely advances.
   const Instant since = oldest.held_time_.value_or(GetMonitor(oldest).GetSendProgressTime());
   const Duration timeout = oldest.held_time_ ? kHeldWriteTimeout : kSlowTransferTimeout;
-  if (now - std::max(since, oldest_call_since_) >=
-      write_timeout_factor_ * timeout +
-          kMaxQueuedWriteCount * GetTransferAllowance(oldest.shape_.payload_bytes)) {
+  const bool is_lossy = !oldest.held_time_ && GetMonitor(oldest).IsLossy();
+  const Duration allowance =
+      is_lossy ? 0ns : kMaxQueuedWriteCount * GetTransferAllowance(oldest.shape_.payload_bytes);
+  if (now - std::max(since, oldest_call_since_) >= write_timeout_factor_ * timeout + allowance) {
     write_timeout_factor_ *= 2;
     server_contact_time_ = Instant::min();
     DiscardProgress();

@@ -1,6 +1,7 @@
 #include "rpc/call_monitor.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/tuning.h"
 
@@ -9,6 +10,7 @@ namespace cleat {
 void CallMonitor::Poll(Instant now) {
   if (now < next_poll_time_) return;
   const TransferCounters sample = channel_->SampleTransfer();
+  if (sample.is_retransmitting) loss_time_ = now;
   if (now > next_poll_time_ + kUnusableServerTimeout ||
       sample.received_bytes < transfer_.received_bytes ||
       sample.acknowledged_bytes < transfer_.acknowledged_bytes) {
@@ -18,7 +20,10 @@ void CallMonitor::Poll(Instant now) {
     sent_bytes_ += sample.acknowledged_bytes - transfer_.acknowledged_bytes;
     if (sent_bytes_ >= kSlowTransferBytes) {
       sent_bytes_ = 0;
-      send_progress_time_ = now;
+      // A sample can miss a timeout, so one step without any proves little.
+      if (loss_time_ <= std::min(std::exchange(step_time_, now), now - kSlowTransferTimeout / 2)) {
+        send_progress_time_ = now;
+      }
     }
     transfer_ = sample;
     progress_time_ = now;

@@ -26,10 +26,13 @@ class CallMonitor {
   bool IsHeld(Instant send_time) const { return send_time < confirmed_probe_time_; }
   // The last time at which a transfer advanced, or the server reported that it is busy.
   Instant GetProgressTime() const { return std::max(progress_time_, channel_->GetPeerDelayTime()); }
-  // The last time at which another kSlowTransferBytes had been sent, or the server was busy.
+  // The last time at which another kSlowTransferBytes had been sent without a TCP timeout, or the
+  // server was busy.
   Instant GetSendProgressTime() const {
     return std::max(send_progress_time_, channel_->GetPeerDelayTime());
   }
+  // Whether TCP has timed out since that much was last sent without a timeout.
+  bool IsLossy() const { return loss_time_ > send_progress_time_; }
 
  private:
   Task<> SendProbe(Instant send_time);
@@ -42,8 +45,10 @@ class CallMonitor {
   Instant confirmed_probe_time_ = Instant::min();
   Instant progress_time_ = Instant::min();
   Instant send_progress_time_ = Instant::min();
-  uint64_t sent_bytes_ = 0;  // Since then.
-  TaskGroup probes_;         // A probe can be lost too, or wait behind a long transfer.
+  Instant loss_time_ = Instant::min();
+  Instant step_time_ = Instant::min();  // When the last kSlowTransferBytes had been sent.
+  uint64_t sent_bytes_ = 0;             // Since then.
+  TaskGroup probes_;                    // A probe can be lost too, or wait behind a long transfer.
 };
 
 }  // namespace cleat

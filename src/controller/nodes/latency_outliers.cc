@@ -3,8 +3,6 @@
 #include <cmath>
 #include <span>
 
-#include "base/tuning.h"
-
 namespace cleat {
 namespace {
 
@@ -115,7 +113,6 @@ std::vector<std::optional<LatencyExcess>> LatencyOutlierFinder::FindOutliers(
 void LatencyOutlierFinder::DiscountSaturatedDisks(
     const std::vector<NodeLatencies>& nodes, const LatencyHistogram& baseline,
     std::vector<std::optional<LatencyExcess>>& excesses) {
-  tolerated_disk_load_ -= tolerated_disk_load_ / kToleratedLoadDecayPeriods;
   disk_peaks_.resize(nodes.size());
   std::vector<size_t> indexes;
   for (size_t index = 0; index < nodes.size(); ++index) {
@@ -128,8 +125,6 @@ void LatencyOutlierFinder::DiscountSaturatedDisks(
     const LatencyHistogram& samples = node.paths.front().histogram;
     if (const auto excess = FindExcess(samples, baseline, 0, kMinExcessShare)) {
       peaks.excess_cost_us = std::max(peaks.excess_cost_us, excess->GetCostUs());
-    } else if (!samples.IsEmpty()) {
-      tolerated_disk_load_ = std::max(tolerated_disk_load_, node.disk_load);
     }
   }
   if (indexes.empty()) return;
@@ -149,9 +144,8 @@ void LatencyOutlierFinder::DiscountSaturatedDisks(
         ++delayed_count;
       }
     }
-    // The replicas of a chunk share its writes, whereas only its primary has its reads.
-    if ((delayed_count > 0 && 2 * delayed_count >= comparable_count) ||
-        (load >= 2 * tolerated_disk_load_ && excesses[index]->GetThreshold() < kSlowDiskLatency)) {
+    // The replicas of a chunk share its writes. One loaded disk alone may as well be slow.
+    if (delayed_count > 0 && 2 * delayed_count >= comparable_count) {
       excesses[index].reset();
     }
   }

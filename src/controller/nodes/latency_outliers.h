@@ -51,7 +51,6 @@ class LatencyOutlierFinder {
   LatencyHistogram earlier_baselines_;  // Decays with each period that has a baseline.
   // Each node's load in its last period without an excess. It decays.
   std::vector<uint64_t> tolerated_loads_;
-  uint64_t tolerated_disk_load_ = 0;  // The same, for the highest `disk_load` of any node.
   std::vector<DiskPeaks> disk_peaks_;
 };
 

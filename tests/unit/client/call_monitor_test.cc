@@ -39,5 +39,24 @@ TEST(CallMonitorTest, WaitForOwnHandshakesCountsAsProgress) {
   EXPECT_EQ(monitor.GetSendProgressTime(), queue_time);
 }
 
+// K1034.
+TEST(CallMonitorTest, TransferWithTimeoutsIsNoSendProgress) {
+  Simulation simulation;
+  Runtime& runtime = simulation.AddMachine("client").StartProcess({}).GetRuntime();
+  Rpc rpc(runtime);
+  const auto channel = std::make_shared<SilentChannel>();
+  CallMonitor monitor(rpc, runtime.clock, channel);
+  channel->counters.unacknowledged_bytes = 8 * kMiB;
+  for (const bool is_retransmitting : {false, true, true, false}) {
+    monitor.Poll(runtime.clock.Now());
+    simulation.RunFor(kSlowTransferTimeout / 2);
+    channel->counters.is_retransmitting = is_retransmitting;
+    channel->counters.acknowledged_bytes += kSlowTransferBytes;
+    monitor.Poll(runtime.clock.Now());
+    EXPECT_EQ(monitor.GetSendProgressTime() == runtime.clock.Now(), !is_retransmitting);
+    EXPECT_EQ(monitor.IsLossy(), is_retransmitting);
+  }
+}
+
 }  // namespace
 }  // namespace cleat

@@ -44,6 +44,13 @@ class SaturatedDiskTest : public ClusterTest {
     EXPECT_EQ(written_chunk_indexes_.size(), chunk_count);
   }
 
+  Task<> ReadRepeatedly(uint64_t offset) {
+    for (;; co_await simulation_.Sleep(20ms)) {
+      const auto bytes = co_await volume_->Read({offset, kPageBytes});
+      EXPECT_TRUE(bytes.ok());
+    }
+  }
+
   // Every node gets light writes.
   void StartClusterWithLightLoad() {
     log_bytes_ = 32 * kMiB;
@@ -97,6 +104,18 @@ TEST_F(SaturatedDiskTest, SlowDiskUnderTheOnlyBusyPrimaryIsFound) {
   primary.machine->GetDrive().GetOptions().latency.usual = {20ms, 20ms};
   tasks_.Add(WriteRepeatedly(0, page_, 2ms));
   simulation_.RunFor(8s);
+  EXPECT_THAT(ListSlowNodes(), testing::ElementsAre(primary.name));
+}
+
+// K1031.
+TEST_F(SaturatedDiskTest, ReadsDoNotHideASlowDisk) {
+  StartWithVolume(3, 3);
+  tasks_.Add(WriteRepeatedly(0, Buffer::CopyFrom("new"), 20ms));
+  simulation_.RunFor(5s);
+  TestNode& primary = GetPrimary();
+  primary.machine->GetDrive().GetOptions().latency.usual = {20ms, 20ms};
+  for (uint64_t index = 1; index <= 16; ++index) tasks_.Add(ReadRepeatedly(index * kPageBytes));
+  simulation_.RunFor(6s);
   EXPECT_THAT(ListSlowNodes(), testing::ElementsAre(primary.name));
 }
 

@@ -1,0 +1,13 @@
+# K1034: a large write crawled to a lossy primary
+
+**Found by** an independent test of [K35](k35-write-barely-advances.md)'s fix (model-run).
+
+**How it showed.** With 20 or 25% of the primary's large packets lost, writes of 2 to 8 MiB waited for over 15 s in 10 of 13 runs, often without a failover.
+
+**Cause.** That fix watched only the links between chunkservers, which are idle until the write has arrived. The client accepted any transfer of 256 KiB in 4 s, and allowed more for each MiB.
+
+**Fix.** 256 KiB that met a TCP timeout are no progress, and the allowance for the size does not apply then. The writer therefore reports the primary after 4 s.
+
+**Cost.** A writer whose own link is that lossy causes two handovers of a chunk in 5 minutes, and repeats some transfers.
+
+**Tests.** `CallMonitorTest.TransferWithTimeoutsIsNoSendProgress` and `test_large_write_to_lossy_primary_exceeds_bound`.
