@@ -8,6 +8,8 @@
 
 **Fix.** 256 KiB that met a TCP timeout are no progress, and the allowance for the size does not apply then. The writer therefore reports the primary after 4 s.
 
+**Failed attempt.** One step without a sampled timeout first counted as progress, and also marked the writer's path as congested. Three of 20 runs then exceeded 15 s. A step now needs 2 s without a timeout, and 20 runs waited for 4.1 to 5.6 s.
+
 **Cost.** A writer whose own link is that lossy causes two handovers of a chunk in 5 minutes, and repeats some transfers.
 
 **Tests.** `CallMonitorTest.TransferWithTimeoutsIsNoSendProgress` and `test_large_write_to_lossy_primary_exceeds_bound`.

@@ -9,4 +9,6 @@
 **Failed attempts.** The sample was limited to the `DiskWindow`'s idle latency while checkpoints were overdue, and then under any log pressure. The findings stayed. So that estimate seems to be as high, perhaps because of operations that bypass the window.
 Ignoring all samples while the log is full was rejected, because a slow disk fills its log too.
 
+**Fixed in part.** In seed 50 of the load sweep, a batch's wait of over 1 s for its turn counted as a slow log write, and two healthy nodes were marked. It no longer counts while other log writes complete.
+
 **Test.** `SaturatedDiskTest.FullLogsMakeNoNodeSlow`, expected to fail.

@@ -110,7 +110,11 @@ Duration BatchWriter::GetWriteLatency() const {
 Duration BatchWriter::GetCurrentWriteLatency() const {
   const Instant now = runtime_.clock.Now();
   const bool is_recent = now - last_completion_time_ < kIdlePeriod;
-  return std::max(is_recent ? last_latency_ : 0ns, GetOldestWriteAge(now));
+  // While other writes complete, a wait for a turn shows load and not a slow disk.
+  const bool is_advancing = now - last_completion_time_ < kStallTimeout;
+  const Duration started_age = write_start_times_.empty() ? 0ns : now - write_start_times_.front();
+  return std::max(is_recent ? last_latency_ : 0ns,
+                  is_advancing ? started_age : GetOldestWriteAge(now));
 }
 
 Duration BatchWriter::GetOldestWriteAge(Instant now) const {
