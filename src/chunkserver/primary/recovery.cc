@@ -99,6 +99,21 @@ MergedLog MergeReplies(const std::vector<SealReply>& replies, Epoch epoch) {
   return MergeLogs(summaries, epoch);
 }
 
+// Whether `log` has a record above the complete prefix whose only copy in `replies` is damaged. No
+// follower can start with it. The records that a witnessed start adds would keep a later merge of
+// all three logs from dropping it (ReduceDamagedLog).
+bool HasUnfetchableRecord(const MergedLog& log, const std::vector<SealReply>& replies) {
+  LogRuns damaged;
+  for (const SealReply& reply : replies) {
+    damaged = UniteRuns(
+        damaged, SubtractRuns(log.records, SubtractRuns(log.records, reply.dispensable_records)));
+  }
+  for (const SealReply& reply : replies) {
+    damaged = SubtractRuns(damaged, SubtractRuns(reply.log.records, reply.dispensable_records));
+  }
+  return !damaged.empty();
+}
+
 // M5. A forced recovery accepts the loss of what its survivor lacks.
 bool IsWitnessAwaited(const SealRound& round, const Grant& grant) {
   std::vector<LogTrust> trusts;
@@ -133,7 +148,8 @@ Task<> WaitForWitness(const Replica& replica, const Grant& grant, SealRound& rou
     if (witness.report) {
       const MergedLog log = MergeReplies(round.replies, replica.GetSealedEpoch());
       const WitnessReport& report = *witness.report;
-      if (witness.lacks_records || !HasAcknowledgedRecords(log, report.acknowledged)) {
+      if (witness.lacks_records || !HasAcknowledgedRecords(log, report.acknowledged) ||
+          HasUnfetchableRecord(log, round.replies)) {
         CLEAT_COVER("merge_lacked_acknowledged_record");
         lacks_records = true;
         witness.report.reset();

@@ -423,6 +423,18 @@ TEST_F(DamageTest, WriteWhoseOnlyRecordIsDamagedIsNotAcknowledged) {
   EXPECT_EQ(cluster->RunTask(std::move(write)).code(), StatusCode::kTimeout);
 }
 
+// K921
+TEST_F(DamageTest, ThirdMemberEndsTheWaitForAnUnansweredDamagedRecord) {
+  StartWithWriter();
+  WriteCells();
+  Task<Status> write = StartWriteAndDamageItsOnlyRecord();
+  StartNodes({primary_, first_backup_});
+  simulation.RunFor(20s);
+  StartNodes({second_backup_});
+  ASSERT_TRUE(IsOk(cluster->RunTask(std::move(write))));
+  CheckContents();
+}
+
 TEST_F(DamageTest, DamagedRecordStopsNoForcedRecovery) {
   StartWithWriter();
   second_backup_->machine.LosePower();
