@@ -9,8 +9,11 @@
 **Fix.** The file `chunk-records` names the node and the disk of each replica. The node does not start if it assigns a replica of the store to another node. The controller refuses the directory if it names
 only other disks of this node, as a former disk or another cluster's does. A former ID is accepted while the current one has no replica, since a disk that has just taken a new ID still has the old records.
 
-**Second fix.** Only the position was compared if both copies of `chunk-records` were empty or damaged too. The disk of a node with replicas must now be named, by those records or else by the summary. A directory that has lost all three needs `cleat node replace-disk`.
+**Left.** Only the position is compared if both copies of `chunk-records` are empty or damaged too.
+
+**An attempt that was undone** (`765a5fa2`) required the records or the summary to name the node's current disk. A disk that has just been admitted is not named yet, so 3 of 8,000 seeds refused a node's own disk.
+In 3 more, that refusal came during a restore: after `cleat node replace-disk`, the restored chunks waited for the earlier disk, and the damaged store waited for them.
 
 A node that only `--nodes` or a summary names has no known disk, so any damaged directory counts as its own. It is not erased before every chunk is verified.
 
-**Tests.** `WitnessTest.DirectoryOfAnotherNodeWithADamagedIdentityIsRefused`, `DamagedDirectoryThatNamesNoDiskIsRefused`, and `test_former_disk_with_damaged_identity_is_admitted` with real processes.
+**Tests.** `WitnessTest.DirectoryOfAnotherNodeWithADamagedIdentityIsRefused`, and `test_former_disk_with_damaged_identity_is_admitted` with real processes. `DISABLED_DamagedDirectoryThatNamesNoDiskIsRefused` shows what is left.

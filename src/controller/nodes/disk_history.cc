@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/test_hooks.h"
-#include "rpc/cluster_summary.pb.h"
 
 namespace cleat {
 namespace {
@@ -58,30 +57,20 @@ bool IsDiskNamedByChunk(const NodeState& node, uint64_t disk_id) {
       node.chunks, [&](const auto& entry) { return HasReplicaOnDisk(*entry.second, disk_id); });
 }
 
-// Returns the disks that the directory's `chunk_records` name for `node`, or else its summary.
-std::vector<DiskId> ListRecordedDisks(const NodeState& node,
-                                      const proto::RegisterRequest& request) {
-  std::vector<DiskId> disks;
+// Whether the directory's `chunk_records` assign its replicas to another disk than the current one.
+// A disk that has just taken a new ID still has the records of its former ID.
+bool HasRecordsOfOtherDisk(const NodeState& node, const proto::RegisterRequest& request) {
   const auto records = DecodeChunkRecords(request.chunk_records());
-  for (const ChunkRecord& record : records.ok() ? *records : std::vector<ChunkRecord>()) {
+  if (!records.ok()) return false;
+  const bool has_replicas = IsDiskNamedByChunk(node, node.record.disk_id());
+  bool has_other_disk = false;
+  for (const ChunkRecord& record : *records) {
     const auto own = std::ranges::find(record.replicas, node.id, &ReplicaRecord::node);
-    if (own != record.replicas.end() && own->disk) disks.push_back(own->disk);
+    if (own == record.replicas.end() || !own->disk) continue;
+    if (own->disk == node.GetDisk()) return false;
+    has_other_disk |= has_replicas || FindFormerDisk(node, own->disk) == nullptr;
   }
-  if (proto::ClusterSummary summary;
-      disks.empty() && summary.ParseFromString(request.cluster_summary())) {
-    const auto own = std::ranges::find(summary.boots(), node.id.value, &proto::NodeBoot::node_id);
-    if (own != summary.boots().end()) disks.push_back({own->disk_id()});
-  }
-  return disks;
-}
-
-// Whether the directory may be another disk than the current one. A disk that has just taken a new
-// ID still has the records of its former ID.
-bool MayBeOtherDisk(const NodeState& node, const proto::RegisterRequest& request) {
-  const std::vector<DiskId> disks = ListRecordedDisks(node, request);
-  if (std::ranges::count(disks, node.GetDisk()) > 0) return false;
-  return IsDiskNamedByChunk(node, node.record.disk_id()) ||
-         std::ranges::any_of(disks, [&](DiskId disk) { return !FindFormerDisk(node, disk); });
+  return has_other_disk;
 }
 
 }  // namespace
@@ -101,7 +90,7 @@ bool IsOwnDirectory(const ClusterState& state, const NodeState& node,
   const bool has_damaged_identity =
       request.is_damaged() && request.is_new_disk() &&
       (node.positions.empty() ||
-       (request.positions(0) >= node.positions.front() && !MayBeOtherDisk(node, request)));
+       (request.positions(0) >= node.positions.front() && !HasRecordsOfOtherDisk(node, request)));
   // The record was restored from a backup that is older than the directory's admission.
   const bool is_newer_than_record = identity.registered_boot_count() > node.record.boot_count() ||
                                     (IsDiskFromBeforeRestore(state, request) &&

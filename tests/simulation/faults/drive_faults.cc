@@ -24,7 +24,6 @@ Task<> ReplaceContents(FaultContext& context, Node& node, DriveSnapshot contents
 void RecordFileDamage(Node& node, std::string_view file_name) {
   node.has_damaged_identity |= file_name == "identity";
   node.has_damaged_log |= file_name.ends_with(".log");
-  if (file_name.starts_with("chunk-records")) node.damaged_record_files.emplace(file_name);
 }
 
 void CorruptBlock(FaultContext& context, Node& node, const DriveSnapshot& earlier) {

@@ -227,7 +227,6 @@ void Cluster::ObserveReadiness(Node& node) {
   node.is_ready = node.has_registered = true;
   // The node has written its identity file and opened its log.
   node.has_damaged_identity = node.has_damaged_log = false;
-  node.damaged_record_files.clear();
   node.replace_disk_call = {};
   administrator_->AddJoinedNode(node.GetName());
   if (std::exchange(node.disk_change, DiskChange::kNone) == DiskChange::kUnmounted) {
@@ -236,8 +235,7 @@ void Cluster::ObserveReadiness(Node& node) {
 }
 
 void Cluster::ObserveRefusal(Node& node, const Status& refusal) {
-  if (node.disk_change == DiskChange::kNone && node.has_damaged_identity &&
-      (node.has_damaged_log || node.damaged_record_files.size() == 4)) {
+  if (node.disk_change == DiskChange::kNone && node.has_damaged_identity && node.has_damaged_log) {
     node.disk_change = DiskChange::kReplaced;
   }
   if (node.disk_change == DiskChange::kNone) {

@@ -2,7 +2,6 @@
 
 #include <deque>
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -58,7 +57,6 @@ struct Node {
   // With both, nothing shows that the directory is its own, so it may be refused.
   bool has_damaged_identity = false;
   bool has_damaged_log = false;
-  std::set<std::string> damaged_record_files;  // Of the four that name its disk.
   Task<Result<Empty>> replace_disk_call;
   SimulatedProcess* process = nullptr;
   // These describe the current or last process.

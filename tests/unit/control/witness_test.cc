@@ -622,8 +622,8 @@ TEST_F(WitnessTest, EarlierCopyWithADamagedIdentityIsRefused) {
   EXPECT_TRUE(WaitUntilHealthy());
 }
 
-// K874
-TEST_F(WitnessTest, DamagedDirectoryThatNamesNoDiskIsRefused) {
+// K874, which tests/simulation/open_bugs.txt runs as an expected failure.
+TEST_F(WitnessTest, DISABLED_DamagedDirectoryThatNamesNoDiskIsRefused) {
   backup_->machine->LosePower();
   ASSERT_TRUE(WriteText("new").ok());
   simulation_.RunFor(5s);
@@ -636,7 +636,8 @@ TEST_F(WitnessTest, DamagedDirectoryThatNamesNoDiskIsRefused) {
   drive.CorruptByte("identity", 20);
   StartNode(*backup_);
   simulation_.RunFor(20s);
-  EXPECT_THAT(GetStatusText(), HasSubstr("cleat node replace-disk " + backup_->name));
+  ASSERT_THAT(GetStatusText(), HasSubstr("cleat node replace-disk " + backup_->name))
+      << "another disk was admitted";
   backup_->machine->LosePower();
   drive.RestoreSnapshot(disk);
   StartNode(*backup_);
