@@ -6,9 +6,11 @@
 
 **Cause.** Each such append moves the file's last unit of 64 KiB. The read started again from its first byte, and took longer than the interval between two appends.
 
-**Fix.** From its third attempt on, a read keeps the units below every truncation and unmapping since it read them. The longest read of that test then took 0.08 s, in one run.
+**Fix.** From its third attempt on, a read of over 512 KiB keeps the units below every truncation and unmapping since it read them. The longest read of that test then took 0.08 s, in one run.
 
-**Open.** A reader that cannot fetch the last unit and the journal between two appends still starves. It cannot use the old unit, which the writer may already have discarded or reused.
+The fix first applied to every read. A review (model-run) pointed out that it joins an old start with a newer end, which the manual permits only above that length.
+
+**Open.** A shorter read still starts again. A reader that cannot fetch the last unit and the journal between two appends still starves. It cannot use the old unit, which the writer may already have discarded or reused.
 
 | Rejected, not built | Why |
 | --- | --- |

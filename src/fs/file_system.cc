@@ -5,6 +5,9 @@
 namespace cleat::cleatfs {
 namespace {
 
+// The parts of a longer read may be of different times.
+constexpr uint64_t kMaxUnsplitReadBytes = 512 * kKiB;
+
 struct ReadPlan {
   ByteRange file_range;
   std::vector<Extent> extents;
@@ -69,7 +72,7 @@ Task<ReadResult> FileSystem::Read(InodeNumber number, ByteRange range) {
       co_return {EIO};
     }
     // A shorter attempt is more likely to fit between two changes of the file's end.
-    if (!is_first_attempt) {
+    if (!is_first_attempt && range.length > kMaxUnsplitReadBytes) {
       if (data.ok()) prefix = JoinBuffers(prefix, *data);
       const uint64_t end = std::min(range.offset + prefix.size(), find_unchanged_end());
       prefix = prefix.Slice(

@@ -168,7 +168,7 @@ def test_io_uring_passes_as_write_to_same_file(user):
         "export -f wait_until_ready start_mount report\n"
         f"setpriv --reuid={user} bash -c {shlex.quote(script)}")
     assert [length for length, _ in parse_transfers(" ".join(other_transfers))] == [4096] * 8
-    assert user != "root" or len(parse_transfers(transfers)) == 2
+    assert (user != "root" and not IS_CONTROL) or len(parse_transfers(transfers)) == 2
     expected = sum(4096 + max(length, 0) for length, _ in parse_transfers(transfers))
     check_outcome(int(size) == expected, f"expected {expected} bytes; the file has {size}")
 
