@@ -21,11 +21,14 @@ STACK_PATTERNS = {
 ACTIVITIES = [*STACK_PATTERNS, "runnable", "sleeping"]
 
 
-def read_shard_seconds(pid: int) -> tuple[float, float]:
-    """Returns the time that the shard's thread has run, and has waited for a core."""
-    task = next(path.parent for path in Path(f"/proc/{pid}/task").glob("*/comm")
-                if path.read_text().strip() == SHARD_THREAD_NAME)
-    running_ns, runnable_ns, _ = (task / "schedstat").read_text().split()
+def find_shard_thread(pid: int) -> int:
+    rows = run_command("ps", "-L", "--pid", pid, "--format", "tid=,comm=").splitlines()
+    return next(int(row.split()[0]) for row in rows if row.split()[1] == SHARD_THREAD_NAME)
+
+
+def read_thread_seconds(thread_id: int) -> tuple[float, float]:
+    """Returns the time that the thread has run, and has waited for a core."""
+    running_ns, runnable_ns, _ = Path(f"/proc/{thread_id}/schedstat").read_text().split()
     return int(running_ns) / 1e9, int(runnable_ns) / 1e9
 
 
@@ -45,14 +48,19 @@ class ShardProfile:
 
     def __init__(self, pids: Sequence[int], duration_s: float, profile_path: Path) -> None:
         self._profile_path = profile_path
-        start_s, before = time.monotonic(), {pid: read_shard_seconds(pid) for pid in pids}
+        # perf cannot attach to a whole process whose io_uring workers start and exit.
+        threads = {pid: find_shard_thread(pid) for pid in pids}
+        start_s = time.monotonic()
+        before = {pid: read_thread_seconds(threads[pid]) for pid in pids}
         run_command("perf", "record", "--event", "cpu-clock", "--freq", SAMPLE_RATE_HZ, "-g",
-                    "--no-buildid", "--output", profile_path, "--pid", ",".join(map(str, pids)),
+                    "--no-buildid", "--no-inherit", "--output", profile_path,
+                    "--tid", ",".join(map(str, threads.values())),
                     "sleep", str(duration_s), timeout_s=duration_s + 120)
         elapsed_s = time.monotonic() - start_s
         self._scheduler_shares = {
             pid: [(end - start) / elapsed_s
-                  for start, end in zip(before[pid], read_shard_seconds(pid))] for pid in pids}
+                  for start, end in zip(before[pid], read_thread_seconds(threads[pid]))]
+            for pid in pids}
 
     def compute_shares(self) -> dict[int, dict[str, float]]:
         """Returns each activity's fraction of the wall time, by process ID."""

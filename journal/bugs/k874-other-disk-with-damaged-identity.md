@@ -11,8 +11,8 @@ only other disks of this node, as a former disk or another cluster's does. A for
 
 **Left.** Only the position is compared if both copies of `chunk-records` are empty or damaged too.
 
-**An attempt that was undone** (`765a5fa2`) required the records or the summary to name the node's current disk. A disk that has just been admitted is not named yet, so 3 of 8,000 seeds refused a node's own disk.
-In 3 more, that refusal came during a restore: after `cleat node replace-disk`, the restored chunks waited for the earlier disk, and the damaged store waited for them.
+**An attempt that was undone** (`765a5fa2`) required the records or the summary to name the node's current disk. That also refused a node's own disk whose records were all damaged. In 2 of 8,000 seeds the refusal came during a restore:
+after `cleat node replace-disk`, the restored chunks waited for the earlier disk, and the damaged store waited for them. The attempt was first blamed for [K923](k923-k925-simulator-failures.md) too, but those seeds still failed without it.
 
 A node that only `--nodes` or a summary names has no known disk, so any damaged directory counts as its own. It is not erased before every chunk is verified.
 

@@ -197,7 +197,9 @@ TEST_F(CheckpointedWriteTest, DISABLED_OldPrimaryKeepsNoEarlierCut) {
     simulation.RunFor(3s);
     ASSERT_LT(simulation.GetTime(), 120s);
   }
-  EXPECT_TRUE(IsOk(cluster->RunTask(snapshots.CheckSnapshot(*id))));
+  // A violation ends the simulation before the check has returned.
+  EXPECT_TRUE(IsOk(cluster->RunTask(snapshots.CheckSnapshot(*id))))
+      << cluster->GetVerdict().GetViolation();
 }
 
 }  // namespace
