@@ -15,6 +15,10 @@ struct ClientIdentity {
     if (pid == 0 || other.pid == 0) return host == other.host;
     return pid == other.pid && is_worker == other.is_worker;
   }
+  // An unknown client matches every process of its host, which must still exclude each other.
+  bool InheritsEpochOf(const ClientIdentity& other) const {
+    return Matches(other) && (pid == 0 || other.pid != 0);
+  }
 
   std::string host;  // Empty for a Unix socket.
   pid_t pid = 0;     // Zero if the process is on another host, or hidden from this one.

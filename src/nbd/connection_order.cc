@@ -113,7 +113,7 @@ void ConnectionOrder::BeginTakeover(const ClientIdentity& client) {
       for (const ByteRange range : ranges.GetRanges())
         InsertBounded(other->successor_ranges, range);
     }
-    if (other->client_epoch == 0 && other->client.Matches(client)) {
+    if (other->client_epoch == 0 && other->client.InheritsEpochOf(client)) {
       other->client_epoch = latest_client_epoch_;
     }
   }

@@ -61,7 +61,9 @@ class ConnectionOrder {
 
   // Keep the result for as long as `connection` can issue writes.
   [[nodiscard]] auto Register(Connection& connection) {
-    if (connection.client.Matches(latest_client_)) connection.client_epoch = latest_client_epoch_;
+    if (connection.client.InheritsEpochOf(latest_client_)) {
+      connection.client_epoch = latest_client_epoch_;
+    }
     const auto entry = connections_.insert(connections_.end(), &connection);
     return absl::Cleanup([this, entry] { connections_.erase(entry); });
   }
