@@ -27,8 +27,9 @@ def check_restore_after_power_loss(cluster, names):
     backup_path = back_up_metadata(cluster)
     cluster.kill_nodes(names)
     replace_etcd(cluster)
-    cluster.try_start_nodes(cluster.list_names("controller"))
-    restore_metadata(cluster, backup_path)
+    lost_names = [name for name in cluster.list_names("controller") if name in names]
+    flags = [make_lost_controllers_flag(cluster, lost_names)] if lost_names else []
+    restore_metadata(cluster, backup_path, *flags)
     cluster.try_start_nodes(names)
     if not poll_until(cluster.is_healthy, 15):
         recovery = cluster.run("volume", "force-recover", "db", check=False)

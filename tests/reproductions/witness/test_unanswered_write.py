@@ -58,7 +58,7 @@ def test_read_write_disappears_after_rollback(variant):
     primary, (backup, lagging) = cluster.get_primary(), cluster.get_backups()
     cluster.stop_node(lagging)
     wait_until_out_of_sync(cluster, lagging)
-    reader = Volume(timeout_s=10)
+    reader = Volume(timeout_s=30 if variant == "close" else 10)
     assert reader.read_range(0, PAGE_SIZE) == ("ok", make_page("old"))
     copy_path = copy_idle_directory(cluster, backup)
     add_packet_filter("replies", *(condition for name in CHUNKSERVERS

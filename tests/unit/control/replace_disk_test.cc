@@ -80,7 +80,6 @@ TEST_F(ReplaceDiskTest, StaleCopyIsRefusedAndTheDiskReturnsWithoutCommand) {
   ExpectHealthyCluster("new");
 }
 
-// K604, which tests/simulation/open_bugs.txt runs as an expected failure.
 TEST_F(ReplaceDiskTest, DiskThatARestoreHasAdmittedIsNotRefusedLater) {
   StartWithVolume(3, 3);
   proto::RestoreRequest backup = BackUp();
