@@ -11,6 +11,17 @@ namespace cleat {
 namespace {
 
 constexpr Duration kIdlePollInterval = 2 * kIdlePeriod;
+constexpr Duration kRepetitionTimePerMib = 1s;
+
+// M5. Only a whole write counts as progress, and the writes of `report` share the writer's link.
+Duration AddRepetitionTime(Duration timeout, const WitnessReport& report) {
+  uint64_t byte_count = 0;
+  for (const UnansweredWrite& write : report.unanswered_writes) {
+    byte_count += std::min<uint64_t>(write.range.length, kChunkBytes);
+  }
+  const auto mib_count = static_cast<int64_t>(byte_count / kMiB);
+  return std::min(timeout + mib_count * kRepetitionTimePerMib, kBulkStallTimeout);
+}
 
 bool IsQueuedAtVoter(const ReplicaGroup& group, Instant now) {
   return std::ranges::any_of(group.GetVoters(),
@@ -436,8 +447,12 @@ Status Primary::PollRecovery(Instant now) {
     progress_time_ = now;
     return {};
   }
-  if (log_ || sync_.IsStarting()) {
-    if (now - progress_time_ < replica_.ScaleSyncTimeout(timeout)) return {};
+  // The next epoch restarts the transfer of the unanswered writes, like a step of the sync.
+  const bool awaits_writes = witness_.request && witness_.report;
+  if (log_ || sync_.IsStarting() || awaits_writes) {
+    const Duration step_timeout =
+        awaits_writes ? AddRepetitionTime(timeout, *witness_.report) : timeout;
+    if (now - progress_time_ < replica_.ScaleSyncTimeout(step_timeout)) return {};
     replica_.DoubleSyncTimeouts();
   } else {
     if (now - progress_time_ < replica_.GetSealTimeout()) return {};

@@ -13,8 +13,10 @@ namespace {
 class UnansweredWriteTest : public ScenarioTest {
  protected:
   // A reader has seen the write. Only the primary, which is paused, still has it.
-  void SetUp() override {
-    StartCluster({}, /*cell_count=*/4, kBlockBytes);
+  void SetUp() override { RollBackWrite({}, kBlockBytes, /*commit_time=*/5ms); }
+
+  void RollBackWrite(const ClusterOptions& options, uint64_t write_bytes, Duration commit_time) {
+    StartCluster(options, /*cell_count=*/4, write_bytes);
     writer = &OpenClient(AccessMode::kWriter);
     reader = &OpenClient(AccessMode::kReader);
     primary = &FindPrimary();
@@ -29,7 +31,7 @@ class UnansweredWriteTest : public ScenarioTest {
         });
     const std::vector<std::string> old_contents = *cluster->RunTask(reader->ReadAll());
     std::ignore = writer->Write({0, 1});
-    simulation.RunFor(5ms);
+    simulation.RunFor(commit_time);
     seen_contents = *cluster->RunTask(reader->ReadAll());
     ASSERT_TRUE(seen_contents != old_contents);
     primary->process->Pause();
@@ -117,6 +119,46 @@ TEST_P(UnreachablePrimaryTest, OtherMemberTakesTheWrites) {
 
 INSTANTIATE_TEST_SUITE_P(EachBackup, UnreachablePrimaryTest, testing::Values(0, 1));
 
+// K1041. Each epoch restarts the transfer of the write.
+class SlowWriterTest : public UnansweredWriteTest {
+ protected:
+  void SetUp() override {}
+
+  // Drops writes until the latest epoch is `transfer_time` old.
+  void DelayWrites(Duration transfer_time) {
+    cluster->SetMessageFilter(
+        [=, this](const NetworkPort&, const NetworkPort&, const Message& sent) {
+          const auto seal = MatchMessage(sent, kSeal);
+          if (seal && seal->body.epoch > last_epoch) {
+            last_epoch = seal->body.epoch;
+            arrival_time = simulation.GetTime() + transfer_time;
+          }
+          const bool is_dropped = simulation.GetTime() < arrival_time && MatchMessage(sent, kWrite);
+          return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+        });
+  }
+
+  Epoch last_epoch = 0;
+  Duration arrival_time = Duration::max();
+};
+
+TEST_F(SlowWriterTest, TimeoutGrowsUntilTheWriteArrives) {
+  RollBackWrite({}, kBlockBytes, /*commit_time=*/5ms);
+  DelayWrites(5500ms);
+  ExpectSameContentsAfterFailover();
+  cluster->SetMessageFilter(nullptr);
+}
+
+TEST_F(SlowWriterTest, FirstTimeoutAllowsForALargeWrite) {
+  RollBackWrite({.store = {.log_bytes = 32 * kMiB}}, 4 * kMiB, /*commit_time=*/30ms);
+  DelayWrites(4s);
+  const Duration start_time = simulation.GetTime();
+  ExpectSameContentsAfterFailover();
+  EXPECT_GT(simulation.GetTime(), arrival_time);
+  EXPECT_LT(simulation.GetTime() - start_time, 12s);
+  cluster->SetMessageFilter(nullptr);
+}
+
 // K1000. The writer repeats an earlier write first, which the old primary has never received.
 class CheckpointedWriteTest : public ScenarioTest {};
 
@@ -127,6 +169,7 @@ TEST_F(CheckpointedWriteTest, OldPrimarySkipsNoLaterRecord) {
   const std::vector<Node*> backups = FindBackups();
   simulation.RunFor(2s);
   std::vector<DriveSnapshot> disks;
+  disks.reserve(backups.size());
   for (Node* backup : backups) disks.push_back(backup->machine.GetDrive().TakeSnapshot());
   cluster->SetMessageFilter([&](const NetworkPort&, const NetworkPort&, const Message& sent) {
     const auto write = MatchMessage(sent, kWrite);
