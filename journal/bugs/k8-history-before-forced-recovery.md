@@ -68,7 +68,7 @@ Letting the leader await the controllers instead was rejected: one that is lost 
 restore runs with another configuration file. The backup, the request, the controllers and every running disk have the same bytes in both. The first must serve, so the second does too. The same holds for a deletion.
 It also holds if the operator gives up such a disk as lost: let the same disk be lost in the first history, where it has no replica of the chunk, so that the chunk must still serve.
 Members that start later [retain](k53-late-replicas-deleted.md) their replicas, and the status warns. A backup after the recovery, which the runbook now asks for, ends the exposure.
-A deletion is also missed if it followed an earlier restore of the same backup that no older disk or controller has seen. A rehearsal in a separate cluster leaves the same bytes, and must not withhold a live volume.
+A deletion is also missed if it followed an earlier restore of the same backup, and no older disk or controller has a summary [from under that restore](k1042-rehearsed-deletion-adopted.md). A rehearsal in a separate cluster leaves the same bytes, and must not withhold a live volume.
 
 **Tests.** `NodeListRestoreTest`, `WitnessedForkRestoreTest`, `test_restore_serves_history_before_forced_recovery`, and
 `HideForcedRecovery` in the simulator, which catches the mutation `trust_agreeing_members`. `HiddenForkRestoreTest` has an incomplete list and no witness.

@@ -74,13 +74,13 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
   }
   // A disk that was first used after another restore of this backup may be from a rehearsal in a
   // separate cluster. It can make chunks wait and volumes grow, but takes nothing away until an
-  // older disk or a controller has confirmed that restore.
+  // older disk or a controller has confirmed the restore under which it saved the summary.
   const auto is_rehearsal = [&](uint64_t other_restore_version) {
     return state.cluster.record.backup_version() < other_restore_version &&
-           other_restore_version < restore_version && other_restore_version <= disk_version &&
-           !confirmed_restore_versions_.contains(other_restore_version);
+           other_restore_version < restore_version && other_restore_version <= disk_version;
   };
-  if (std::ranges::any_of(summary.restore_versions(), is_rehearsal)) {
+  if (std::ranges::any_of(summary.restore_versions(), is_rehearsal) &&
+      !confirmed_restore_versions_.contains(summary.own_restore_version())) {
     if (is_from_before_restore)
       unconfirmed_summaries_.try_emplace(std::string(bytes), disk_version);
     return Tick();
@@ -107,16 +107,13 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
     if (is_from_before_restore) ids.AddSet(IdSet(volume.announced_lost_snapshot_ids()));
     if (ids != IdSet()) state.reported_lost_snapshot_ids[{volume.volume_id()}].AddSet(ids);
   }
-  // A later summary also has the versions that rehearsals have reported.
-  if (is_from_before_restore) ConfirmRestores(summary);
+  // Its other `restore_versions` include those that rehearsals have reported.
+  if (is_from_before_restore) ConfirmRestore(summary.own_restore_version());
   Tick();
 }
 
-void RestoreVerifier::ConfirmRestores(const proto::ClusterSummary& summary) {
-  const size_t confirmed_count = confirmed_restore_versions_.size();
-  confirmed_restore_versions_.insert(summary.restore_versions().begin(),
-                                     summary.restore_versions().end());
-  if (confirmed_restore_versions_.size() == confirmed_count) return;
+void RestoreVerifier::ConfirmRestore(uint64_t restore_version) {
+  if (restore_version == 0 || !confirmed_restore_versions_.insert(restore_version).second) return;
   for (const auto& [bytes, disk_version] : std::exchange(unconfirmed_summaries_, {})) {
     AddSummary(bytes, disk_version);
   }

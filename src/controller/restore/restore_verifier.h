@@ -5,7 +5,6 @@
 #include "controller/leader_context.h"
 #include "controller/restore/reported_history.h"
 #include "controller/restore/restored_volumes.h"
-#include "rpc/cluster_summary.pb.h"
 
 namespace cleat {
 
@@ -67,8 +66,8 @@ class RestoreVerifier {
   enum class ReplicaReport : uint8_t { kAwaited, kAbsent, kNeverCreated, kHeld };
   enum class Verdict : uint8_t { kAwaitsNodes, kLacksReplicas, kFinal };
 
-  // Adds the summaries that depend on the restores that `summary` has seen.
-  void ConfirmRestores(const proto::ClusterSummary& summary);
+  // Adds the summaries that were saved under the restore with `restore_version`.
+  void ConfirmRestore(uint64_t restore_version);
   // `record` is empty if the node has none.
   void AddEvidence(ChunkId chunk, const ChunkRecord& record);
   const ChunkState* FindUnverified(ChunkId id) const;

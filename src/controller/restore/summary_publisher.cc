@@ -67,6 +67,7 @@ std::string EncodeSummary(ClusterState& state, bool has_positions) {
   summary.set_forced_recovery_version(state.forced_recovery_version);
   summary.mutable_restore_versions()->Add(state.restore_versions.begin(),
                                           state.restore_versions.end());
+  summary.set_own_restore_version(state.cluster.record.restore_version());
 
   absl::btree_set<std::string> names = state.unlisted_node_names;
   for (const NodeState* node : state.GetNodes()) {
@@ -79,7 +80,6 @@ std::string EncodeSummary(ClusterState& state, bool has_positions) {
   if (has_positions) {
     summary.set_version(GetHighestRecordVersion(state));
     *summary.mutable_skipped_versions() = state.cluster.record.skipped_versions();
-    summary.set_own_restore_version(state.cluster.record.restore_version());
   }
 
   absl::btree_map<VolumeId, uint64_t> sizes;
@@ -112,6 +112,7 @@ proto::ClusterSummary ExtractDeletions(const proto::ClusterSummary& summary) {
   deletions.set_cluster_id(summary.cluster_id());
   deletions.set_version(summary.version());
   *deletions.mutable_restore_versions() = summary.restore_versions();
+  deletions.set_own_restore_version(summary.own_restore_version());
   *deletions.mutable_skipped_versions() = summary.skipped_versions();
   deletions.set_next_volume_id(summary.next_volume_id());
   IdSet undeleted_ids(summary.unknown_volume_ids());

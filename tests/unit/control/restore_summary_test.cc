@@ -233,6 +233,30 @@ TEST_F(SummaryRestoreTest, DiskOfARehearsedRestoreMarksNoVolumeAsDeleted) {
   EXPECT_TRUE(EachChunkContains("old"));
 }
 
+// K1042. The first restore tells every disk the rehearsal's restore version.
+TEST_F(SummaryRestoreTest, RehearsedDeletionIsIgnoredByASecondRestore) {
+  StartWithVolume(3, 3);
+  proto::RestoreRequest backup = BackUp();
+  RestoreAfterPowerLoss(backup);
+  proto::DeleteVolumeRequest deletion;
+  deletion.set_name("v");
+  deletion.set_force(true);
+  ASSERT_TRUE(Call(kDeleteVolume, deletion).ok());
+  const auto summary = Call(kGetDeletionSummary, {});
+  ASSERT_TRUE(summary.ok());
+  backup.add_recovery_summaries(summary->SerializeAsString());
+  simulation_.RunFor(10s);  // Restores within one second have the same restore version.
+  for (const int restore_count : {1, 2}) {
+    SCOPED_TRACE(restore_count);
+    RestoreAfterPowerLoss(backup);
+    StartNodes({0, 1, 2});
+    ASSERT_TRUE(WaitUntilHealthy());
+    simulation_.RunFor(2s);
+    ASSERT_THAT(GetStatusText(), testing::Not(HasSubstr("was deleted")));
+    EXPECT_TRUE(EachChunkContains("old"));
+  }
+}
+
 // K8. The old disks have seen the first restore, and only the later one has seen the deletion.
 TEST_F(SummaryRestoreTest, DiskFromAfterAConfirmedRestoreRevealsADeletion) {
   StartWithVolume(3, 3);
