@@ -1,4 +1,4 @@
-"""An NBD successor that is killed just after its first acknowledgment."""
+"""An NBD successor that is killed before or just after it reads its first acknowledgment."""
 
 import time
 
@@ -24,6 +24,17 @@ while not handle.aio_command_completed(cookies[0]):
 print("acknowledged")
 time.sleep(100)
 """
+# Waits until the reply to its write has arrived, and does not read it.
+HUNG_CLIENT_SOURCE = """
+import select, sys, time
+from testbed.client import make_page
+from testbed.nbd_client import connect_nbd, make_buffer
+handle = connect_nbd(sys.argv[1])
+handle.aio_pwrite(make_buffer(make_page("unread")), 0)
+select.select([handle.aio_get_fd()], [], [])
+print("unread", flush=True)
+time.sleep(100)
+"""
 
 
 def test_killed_successor_loses_acknowledged_write():
@@ -47,3 +58,26 @@ def test_killed_successor_loses_acknowledged_write():
         pass
     label = describe_page(bytes(earlier.pread(PAGE_SIZE, 0)))
     check_outcome(label == "'successor'", f"expected the page 'successor'; got {label}")
+
+
+def test_hung_client_takes_over_without_acknowledgment():
+    """K1053: beside a running client on the Unix socket, another sends one write, reads nothing,
+    and is killed 10 s after the reply. The running client then writes that page. Control: it is
+    killed at once."""
+    cluster = start_cluster("--controllers", "1")
+    cluster.create_volume()
+    uri = export_volume(cluster)
+    running = connect_nbd(uri)
+    running.pwrite(make_page("first"), 0)
+    hung = start_python(HUNG_CLIENT_SOURCE, uri)
+    assert hung.stdout.readline().strip() == "unread"
+    time.sleep(0 if IS_CONTROL else 10)
+    hung.kill()
+    hung.wait()
+    try:
+        running.pwrite(make_page("second"), 0)
+        result = "ok"
+    except nbd.Error as error:
+        assert error.errno == "EPERM"
+        result = error.errno
+    check_outcome(result == "ok", f"expected the running client's write to succeed; got {result}")
