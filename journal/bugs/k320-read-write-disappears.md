@@ -23,7 +23,7 @@
 | A read waits until its record is on three members, or its writer has confirmed it | It would end the bug. While a member is down, every read of fresh data then waits for the writer, or for etcd if that is silent |
 
 **Fix.** The merge waits until the primary holds the writer's [unanswered writes](../../src/replication/README.md#unanswered-writes), and the third member can still end that wait. A second sequencer admits them on the request table of the merged log.
-They are staged like fetched records, and each replica starts only with them. So no replica voids A's record before it has a new one. The client lists only writes that it has transmitted since their last answer, which excludes those that wait for space, and
+They are staged like fetched records, and each replica starts only with them. So no replica voids A's record before it has a new one. The client listed only writes that it had transmitted since their last answer (too few: [K1043](k1043-short-witness-report.md)), and
 sends them whatever its windows permit.
 
 **A first attempt** let the primary start alone with those records and release its epoch, so that followers needed no change. The next grant went to the lagging member, which declined, and the witness was asked again. One of 400 seeds and one scenario then exceeded the simulator's bound of 3 s.

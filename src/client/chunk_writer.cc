@@ -30,9 +30,17 @@ ChunkWriter::ChunkWriter(Router& router, Listener& listener, uint64_t chunk_inde
 std::vector<UnansweredWrite> ChunkWriter::RepeatUnansweredWrites() {
   std::vector<UnansweredWrite> writes;
   for (const std::unique_ptr<Entry>& entry : entries_) {
-    if (!entry || !entry->IsUnanswered()) continue;
+    if (!entry || !entry->HasUnansweredAttempt()) continue;
     writes.push_back({entry->wire_id, entry->write.range});
-    entry->ResendCall();
+    if (entry->IsActive() && !entry->omits_payload) {
+      entry->ResendCall();
+      continue;
+    }
+    Repetition& repetition = repetitions_.try_emplace(entry->index, *entry).first->second;
+    if (!repetition.IsActive()) {
+      router_.StartCallDespiteFailure(repetition, chunk_.index, entry->write.GetShape());
+    }
+    repetition.ResendCall();
   }
   return writes;
 }
@@ -40,7 +48,7 @@ std::vector<UnansweredWrite> ChunkWriter::RepeatUnansweredWrites() {
 std::list<AbandonedWrite> ChunkWriter::ListAbandonedWrites() const {
   std::list<AbandonedWrite> writes;
   for (const std::unique_ptr<Entry>& entry : entries_) {
-    if (!entry || !entry->is_abandoned) continue;
+    if (!entry || !entry->HasUnansweredAttempt()) continue;
     writes.emplace_back(router_, entry->MakeRequest(), entry->write.payload,
                         entry->ListDependencies());
   }
@@ -135,10 +143,7 @@ void ChunkWriter::SendCandidates() {
 }
 
 void ChunkWriter::HandleAnswer(Entry& entry, const Status& status) {
-  if (!status.ok() && !router_.GetFailure().ok()) {
-    entry.is_abandoned = entry.HasBeenSent();
-    return;  // The owner fails every write.
-  }
+  if (!status.ok() && !router_.GetFailure().ok()) return;  // The owner fails every write.
   const bool has_omitted_payload = std::exchange(entry.omits_payload, false);
   if (!status.ok() && router_.AdoptSnapshotId(status)) {
     entry.omits_payload = entry.write.GetShape().IsBulk();
@@ -191,6 +196,8 @@ Task<> ChunkWriter::RetryWhileFull(Entry& entry) {
     if (entry.write.payload.empty() || !co_await IsStillFull()) {
       status = co_await CallPrimary(entry, /*may_use_reserve=*/false);
     }
+    // A primary serves, so the merge has ended. Repeated dependents would only wait in its memory.
+    repetitions_.clear();
   }
   finished_task_ = std::move(entry.no_space_task);
   Finish(entry.index, std::move(status));
@@ -247,6 +254,12 @@ Status ChunkWriter::Entry::SendAttempt(Rpc& rpc, const std::shared_ptr<Channel>&
   packet.is_urgent = write.is_serial;
   const auto write_method = may_use_reserve ? kWriteFromReserve : kWrite;
   return Start(rpc, channel, write.payload.empty() ? kDiscard : write_method, std::move(packet));
+}
+
+Status ChunkWriter::Repetition::SendAttempt(Rpc& rpc, const std::shared_ptr<Channel>& channel) {
+  return Start(rpc, channel, IsDiscard() ? kDiscard : kWrite,
+               MakeWritePacket(entry.MakeRequest(), entry.write.payload,
+                               entry.owner.router_.GetSnapshotId(), entry.ListDependencies()));
 }
 
 Result<Duration> ChunkWriter::Entry::AcceptResponse(Message response) {
@@ -348,6 +361,7 @@ void ChunkWriter::Finish(WriteIndex index, Status status) {
 
 void ChunkWriter::Remove(WriteIndex index) {
   const std::unique_ptr<Entry> entry = std::move(entries_[index - first_index_]);
+  repetitions_.erase(index);
   over_budget_.erase(index);
   last_writers_.Erase(entry->write.range, index);
   if (entry->write.payload.empty()) discards_.erase(index);

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <list>
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -61,7 +62,7 @@ class ChunkWriter {
   // Sends each write that may be committed, unless a copy is in flight. Returns them, with the IDs
   // that the primary knows.
   std::vector<UnansweredWrite> RepeatUnansweredWrites();
-  // Returns copies of the writes whose calls the router's failure has ended.
+  // Returns copies of the writes that may be committed, for use after the router's failure.
   std::list<AbandonedWrite> ListAbandonedWrites() const;
   // Whether an incomplete write has ever been sent, even if it is now held or refused.
   bool HasSentIncompleteWrite() const;
@@ -105,7 +106,6 @@ class ChunkWriter {
     RequestId wire_id = 0;
     State state = State::kUnreleased;
     bool may_use_reserve = false;
-    bool is_abandoned = false;
     bool omits_payload = false;          // See kWrite.
     std::optional<uint64_t> log_offset;  // See LogDetector.
     Status refusal;
@@ -115,6 +115,23 @@ class ChunkWriter {
     ByteBudget::Reservation dependent_reservation;
     std::optional<Promise<Status>> answer;  // For `no_space_task`.
     Task<> no_space_task;
+  };
+
+  // Sends a write to a merge (M5) while its own call is inactive or omits the payload. Only the
+  // write's own call decides its result.
+  struct Repetition final : PrimaryCall {
+    explicit Repetition(Entry& entry) : entry(entry) {}
+
+    Status SendAttempt(Rpc& rpc, const std::shared_ptr<Channel>& channel) override;
+    Result<Duration> AcceptResponse(Message response) override {
+      return entry.AcceptResponse(std::move(response));
+    }
+    void HandleAnswer(const Status& status) override {
+      entry.owner.router_.AdoptSnapshotId(status);
+    }
+    bool IsDiscard() const override { return entry.IsDiscard(); }
+
+    Entry& entry;
   };
 
   // Returns null if the write is complete.
@@ -161,6 +178,7 @@ class ChunkWriter {
   absl::btree_set<WriteIndex> over_budget_;  // Held only for lack of `dependent_budget_`.
   // From the oldest incomplete write on. Complete writes are null.
   std::deque<std::unique_ptr<Entry>> entries_;
+  std::map<WriteIndex, Repetition> repetitions_;
   Task<> finished_task_;  // A task cannot destroy itself.
 };
 

@@ -22,11 +22,12 @@ class PrimaryCall : protected Rpc::PendingCall {
 
   // It may be started again afterwards, as after HandleAnswer.
   void CancelCall();
-  // Whether it has not ended, and some primary may have received it.
-  bool IsUnanswered() const { return caller_ != nullptr && has_been_sent_; }
-  // Whether its last start has led to an attempt.
-  bool HasBeenSent() const { return has_been_sent_; }
-  // Sends it now whatever the windows permit, unless a copy is in flight. It must not have ended.
+  // Whether it has been started, has passed the throttle, and has not ended.
+  bool IsActive() const { return caller_ != nullptr; }
+  // Whether an attempt of any start lacks a definitive answer other than kFenced. The answer to a
+  // later attempt does not show that this one had no effect.
+  bool HasUnansweredAttempt() const { return unanswered_attempt_count_ > 0; }
+  // Sends it now whatever the windows permit, unless a copy is in flight. Requires IsActive.
   void ResendCall();
 
  protected:
@@ -46,7 +47,7 @@ class PrimaryCall : protected Rpc::PendingCall {
 
   PrimaryCaller* caller_ = nullptr;  // Set while the call is in its `calls_`.
   uint64_t index_ = 0;
-  bool has_been_sent_ = false;
+  uint64_t unanswered_attempt_count_ = 0;
   RequestShape shape_;
   PriorityBudget::Ticket priority_;
   bool is_in_burst_ = false;  // It is within its PriorityBudget. See BurstDetector.

@@ -60,7 +60,6 @@ void PrimaryCaller::StartCall(PrimaryCall& call, RequestShape shape, WaitTimes<C
   const Instant now = clock_.Now();
   call.caller_ = this;
   call.index_ = next_call_index_++;
-  call.has_been_sent_ = false;
   call.shape_ = shape;
   call.priority_ = priority_.AddRequest(shape);
   call.is_in_burst_ = bursts_.AddRequest(shape, now) && call.priority_.is_foreground;
@@ -249,7 +248,7 @@ void PrimaryCaller::StartAttempt(PrimaryCall& call, Instant now) {
     if (call.send_time_) call.send_time_ = now;
   }
   call.attempt_time_ = now;
-  call.has_been_sent_ = true;
+  ++call.unanswered_attempt_count_;
   const Status status = call.SendAttempt(rpc_, GetMonitor(call).GetChannel());
   if (status.ok()) return;
   // Not EndAttempt, since `window_wait_` may be the caller.
@@ -271,6 +270,7 @@ void PrimaryCaller::HandleResponse(PrimaryCall& call, const Result<Duration>& di
     EndAttempt(call);
     return HandleRefusal(call, status);
   }
+  if (status.code() != StatusCode::kFenced) --call.unanswered_attempt_count_;
   const Instant now = clock_.Now();
   if (call.send_time_ && disk_latency.ok())
     RecordLatency(call, now - *call.send_time_, *disk_latency);

@@ -87,6 +87,7 @@ void FakeClusterTest::StartServer(size_t index) {
        .identity = {.role = Role::kUnrestricted,
                     .credential_id = kFirstServerCredentialId + index}});
   Rpc& rpc = servers[index]->Emplace<Rpc>(servers[index]->GetRuntime(GetShardThreadIndex(0)));
+  server_rpcs[index] = &rpc;
   const auto record_write = [=, this](const Packet<WriteRequest>& packet,
                                       const Responder& responder) {
     ReceivedWrite write{index, packet.body, {}, packet.payload, responder};

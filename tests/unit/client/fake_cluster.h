@@ -62,6 +62,7 @@ class FakeClusterTest : public testing::Test {
   std::array<SimulatedProcess*, 3> controllers{};
   std::array<Rpc*, 3> controller_rpcs{};
   std::array<SimulatedProcess*, 2> servers{};
+  std::array<Rpc*, 2> server_rpcs{};
 
   // What the controllers report.
   size_t leader_index = 0;
