@@ -74,3 +74,20 @@ The first two commands above ran alternately with `c03c3123`, three times each, 
 | 16 KiB writes/s at depth 64 | 50,858, 51,967, 53,331 | 53,557, 54,539, 49,021 |
 
 The differences are within the spread of the runs. This covers the block path only: [K725](bugs/k725-stale-attributes-after-pause.md) has the cost to a mount.
+
+## With the repeated writes, the detection of packet loss and the scrub's origins
+
+`bench/time_breakdown.py --chunkservers 3 --volumes 20 --working-set-mib 1024 --rates 6000 24000` ran alternately with both commits, three times each, on the same kind of machine. Latencies are in ms.
+
+| Measure | `c03c3123` | `0cd3dc55` |
+| --- | --- | --- |
+| 6,000 writes/s: commit p50 | 0.338, 0.305, 0.303 | 0.299, 0.326, 0.303 |
+| Commit p99 | 0.86, 0.78, 0.74 | 0.73, 0.92, 0.76 |
+| 24,000 writes/s: commit p50 | 0.426, 0.408, 0.414 | 0.438, 0.481, 0.393 |
+| Commit p99 | 1.32, 1.21, 1.23 | 1.38, 1.77, 1.14 |
+| Page p99 | 72, 54, 42 | 109, 119, 46 |
+| Read p99 | 22, 27, 2.2 | 57, 66, 5.8 |
+| Server cores | 14.6, 14.6, 14.6 | 14.8, 14.8, 14.8 |
+| Time that the virtual CPUs waited for the host, s | 4.2, 0.8, 1.1 | 2.5, 16, 0.4 |
+
+At 6,000 writes/s no cost is resolved. At 24,000 the servers use 1% more CPU, and the tails of pages and reads were longer in every pair, although the ranges overlap. A cost there is likely, and is not traced.

@@ -21,7 +21,7 @@ METHODS = {
         **dict.fromkeys([4, 6, 7, 10], READERS),  # Read, charge, find a leading run.
         **dict.fromkeys([11, 12], READERS),  # Read a snapshot, list its changes.
         5: ADMINISTRATORS,  # Verify.
-        **dict.fromkeys([*range(20, 27), *range(28, 39)], CHUNKSERVERS),  # Replication.
+        **dict.fromkeys([*range(20, 27), *range(28, 40)], CHUNKSERVERS),  # Replication.
         **dict.fromkeys([41, 42, 43, 44, 46, 47, 48, 49, 240, 241, 242], CHUNKSERVERS),  # Relayed.
     },
     "control_thread": {
@@ -49,6 +49,7 @@ METHODS = {
         116: READERS,  # Publish a reader's state.
         117: WRITERS,  # List those states.
         **dict.fromkeys([90, 91, 92, 93, 94, 100, 101, 110, 111, 121], ADMINISTRATORS),
+        **dict.fromkeys([112, 113], ADMINISTRATORS),  # Summaries for a restore.
         60: CHUNKSERVERS,  # A starting peer's message.
         104: CHUNKSERVERS,  # Check that the node is not running.
         76: READERS | CHUNKSERVERS | {"controller"},  # Access to the leader.
