@@ -24,7 +24,7 @@ from suite.cleat_load import LoadProcess, start_load_process
 from suite.model import DISK, MEMORY, REFERENCE, Load, Profile, RunResult, RunSettings, VolumeSet
 from suite.processes import Command, install_packages, read_cpu_seconds, run_command
 from suite.results import format_number
-from suite.thread_profile import ACTIVITIES, ShardProfile
+from suite.thread_profile import ACTIVITIES, ThreadProfile
 
 PROFILES = {profile.name: profile for profile in (REFERENCE, MEMORY, DISK)}
 WORKLOAD = "database"
@@ -126,7 +126,7 @@ def measure_rate(cluster: CleatCluster, client: LoadProcess, load: Load,
     client.start_load(load, RunSettings(arguments.duration_s, WARMUP_S, arguments.working_set_mib))
     start_s, cpu_s = time.monotonic(), read_cpu_seconds(pids)
     before = list(map(read_metrics, nodes))
-    profile = ShardProfile(pids, arguments.duration_s - 1, cluster.config_path.with_name("profile"))
+    profile = ThreadProfile(pids, arguments.duration_s - 1, cluster.config_path.with_name("perf"))
     deltas = [{name: value - earlier.get(name, 0) for name, value in read_metrics(node).items()}
               for node, earlier in zip(nodes, before)]
     elapsed_s = time.monotonic() - start_s
@@ -141,16 +141,19 @@ def measure_rate(cluster: CleatCluster, client: LoadProcess, load: Load,
     print_waits(deltas)
     means_us = [compute_mean_us(delta, SMALL_WRITE_SUM) for delta in deltas]
     print(f"  nodes' mean small write, us: {format_quantiles(means_us)}")
+    shares = profile.compute_shares()
+    print("  cores of all data threads:", ", ".join(
+        f"{name} {sum(share[name] for share in shares.values()):.1f}" for name in ACTIVITIES[:-1]))
     print("  by node: mean us, of", *STAGES, "| small writes/s, primary and log MiB/s | % of the "
           "shard's time:", *ACTIVITIES)
-    shares = profile.compute_shares()
     for mean_us, pid, delta in sorted(zip(means_us, pids, deltas), key=lambda row: row[0]):
         stages_us = [compute_mean_us(delta, f'{STAGE_SUM}{{stage="{name}"}}') for name in STAGES]
         rates = [delta[SMALL_WRITE_COUNT],
                  *(delta[name] / 2**20 for name in (WRITTEN_BYTES, LOGGED_BYTES))]
+        shard_shares = shares[profile.shard_thread_ids[pid]]
         print("  ", *(f"{value:6.0f}" for value in (mean_us, *stages_us)), "|",
               *(f"{value / elapsed_s:5.0f}" for value in rates), "|",
-              *(f"{100 * shares[pid][name]:3.0f}" for name in ACTIVITIES), flush=True)
+              *(f"{100 * shard_shares[name]:3.0f}" for name in ACTIVITIES), flush=True)
 
 
 def parse_arguments() -> tuple[argparse.Namespace, list[str]]:

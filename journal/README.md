@@ -157,6 +157,7 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [release-figures](release-figures.md) | The figures of release 0.1.0, beside Ceph and Vitastor |
 | [release-targets](release-targets.md) | Which targets that release met |
 | [roofline](roofline.md) | The least that one write can cost |
+| [where-the-time-goes](where-the-time-goes.md) | The main job beside the hardware limit, by phase, thread and cause of waiting |
 | [data-path-profile](data-path-profile.md) | Where a chunkserver's CPU goes |
 | [small-write-tail](small-write-tail.md) | What small writes wait behind |
 | [light-load-latency](light-load-latency.md) | Why the tail was longer at light load |
