@@ -25,11 +25,11 @@ bench/time_breakdown.py --chunkservers 3 --volumes 20 --working-set-mib 1024 --r
 | Disk calls and copies | 0.4 | 0.7 | 1.0 | 0.2 | 0.8 | 1.3 | 0.1 |
 | Polling for work | 5.8 | 16.8 | 15.5 | 5.1 | 7.2 | 5.5 | 2.2 |
 | Waiting for a core | 0.0 | 1.9 | 2.9 | 0.0 | 0.1 | 0.1 | 0.0 |
-| The busiest shard thread, without polling | 37% | 28% | 32% | 34% | 53% | 73% | 26% |
+| The busiest shard thread, without polling | 37% | 36% | 33% | 34% | 53% | 73% | 26% |
 | **Requests' time:** the primary's disk | 24% | 11% | 4% | 28% | 21% | 21% | 65% |
 | Backups | 22% | 14% | 7% | 22% | 34% | 27% | 13% |
 | The client's queue, and overlapping writes | 0% | 1% | 7% | 0% | 0% | 8% | 0% |
-| The network, and busy threads | 54% | 75% | 82% | 50% | 45% | 44% | 22% |
+| The network, and busy threads | 54% | 74% | 82% | 50% | 45% | 44% | 22% |
 | The generator's lateness: p99, ms | 0.03 | 3.1 | 3.7 | 0.02 | 0.03 | 0.03 | 0.02 |
 
 | Phase: seconds until half; 90%; the last of the servers had finished | 9 servers, 4,032 MiB | 3 servers, 1,344 MiB | The same on the disk |
@@ -47,9 +47,9 @@ bench/time_breakdown.py --chunkservers 3 --volumes 20 --working-set-mib 1024 --r
 ## Why the last were last
 
 - **9 servers at the fleet's rate: this machine runs out of cores, mostly by polling.** From 9,000 to 18,000 writes/s, the useful work doubles from 3.2 to 6.7 cores, but polling triples, because the network threads have taken over the connections and spin too.
-  The servers then occupy 23.5 cores beside the clients. Threads wait for a core, and even the generator is 3 ms late. Three servers take twice that load within 1 ms. Separate machines would not share cores, but one with few cores may behave like this.
-- **Among those nine,** the slowest had 1.6 times the median's bytes as a primary at 18,000 writes/s, and the most bytes at 27,000. That is more work, not a fault. At 18,000, five handovers occurred without any fault.
-- **3 servers at 36,000 writes/s: the shard thread.** It works for over 70% of the time on average, and pages come in bursts of five times their mean. They then queue, while commits pass them.
+  The servers then occupy 23.5 cores beside the clients. Threads wait for a core, and even the generator is 3 ms late. Three servers take twice that load with a commit p99 under 1 ms. Separate machines would not share cores, but one with few cores may behave like this.
+- **Among those nine,** the slowest had 1.7 times the median's bytes as a primary at 18,000 writes/s, and the most bytes at 27,000. That is more work, not a fault. At 18,000, five handovers occurred without any fault.
+- **3 servers at 36,000 writes/s: the shard thread.** It works for about 70% of the time on average, and pages come in bursts of five times their mean. They then queue, while commits pass them.
 - **On the disk,** a log write takes 0.31 ms instead of 0.09, and is most of a commit. Why was not measured; three logs and their checkpoints share the device.
 
 ## What stands in the way
