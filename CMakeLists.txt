@@ -4,7 +4,7 @@ if(NOT DEFINED CMAKE_CXX_COMPILER AND NOT DEFINED ENV{CXX})
   set(CMAKE_C_COMPILER clang-19)
   set(CMAKE_CXX_COMPILER clang++-19)
 endif()
-project(cleat VERSION 0.3.0 LANGUAGES C CXX)
+project(cleat VERSION 0.4.0 LANGUAGES C CXX)
 
 option(CLEAT_BUILD_TESTS "Build the tests" ON)
 option(CLEAT_TEST_HOOKS "Compile in protocol mutations and coverage counters (never for release)" OFF)

@@ -3,7 +3,7 @@
 include(CMakePackageConfigHelpers)
 set(config_directory ${CMAKE_INSTALL_LIBDIR}/cmake/cleat)
 install(EXPORT cleat NAMESPACE cleat:: FILE cleat-config.cmake DESTINATION ${config_directory})
-write_basic_package_version_file(cleat-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(cleat-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/cleat-config-version.cmake DESTINATION ${config_directory})
 
 install(DIRECTORY deploy/systemd/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN *.service)
@@ -13,8 +13,15 @@ foreach(type cleat fuse.cleat fuseblk.cleat)
 endforeach()
 install(FILES deploy/systemd/cleat.conf DESTINATION lib/sysusers.d)
 install(FILES deploy/systemd/50-cleat.conf DESTINATION lib/sysctl.d)
-install(DIRECTORY docs/ deploy/examples examples DESTINATION share/doc/cleat)
-install(FILES CHANGELOG.md DESTINATION share/doc/cleat)
+install(DIRECTORY deploy/examples examples DESTINATION share/doc/cleat)
+# The manual keeps its paths in the repository, so that its relative links resolve.
+install(FILES README.md CHANGELOG.md DESTINATION share/doc/cleat)
+file(GLOB_RECURSE manual_files RELATIVE ${PROJECT_SOURCE_DIR} docs/* bench/*.md journal/*.md spec/*.md
+     src/*.md tests/*.md deploy/examples/* deploy/monitoring/alerts.yml include/*.h)
+foreach(path ${manual_files})
+  cmake_path(GET path PARENT_PATH directory)
+  install(FILES ${path} DESTINATION share/doc/cleat/${directory})
+endforeach()
 install(DIRECTORY deploy/monitoring DESTINATION share/cleat PATTERN *_test.yml EXCLUDE)
 
 set(CPACK_GENERATOR DEB)

@@ -10,6 +10,7 @@ import subprocess
 import pytest
 
 from harness.command import BUILD_DIRECTORY, run_program, wait_until
+from harness.markdown import list_invalid_links
 
 EXPECTED_OUTPUT = "read back: hello, volume\n"
 
@@ -98,6 +99,26 @@ class Deployment:
                 '"s1"': f'"s{index}"', "rack-1": f"rack-{index}", "10.0.1.1": f"10.0.1.{index}",
                 "127.0.0.1": f"10.0.1.{index}", "512MiB": "16MiB",
                 "allow_volatile_storage = false": "allow_volatile_storage = true"})
+
+
+@pytest.mark.parametrize("prefix", ["cmake"], indirect=True)
+def test_installed_manual_has_valid_links(prefix):
+    root = prefix / "share/doc/cleat"
+    pages = [root / "README.md", root / "CHANGELOG.md", *root.glob("docs/**/*.md")]
+    assert list_invalid_links(pages) == []
+    for unit in prefix.glob("lib/systemd/system/cleat-*.service"):
+        [path] = re.findall(r"^Documentation=file:/usr/(.+)$", unit.read_text(), re.MULTILINE)
+        assert (prefix / path).is_file()
+
+
+@pytest.mark.parametrize("prefix", ["cmake"], indirect=True)
+def test_project_that_requires_the_last_release_finds_this_one(prefix, directory):
+    (directory / "CMakeLists.txt").write_text(
+        "cmake_minimum_required(VERSION 3.16)\nproject(user C)\nfind_package(cleat 0.3 REQUIRED)\n")
+    run_program("cmake", "-S", directory, "-B", directory / "build", "-G", "Ninja",
+                "-DCMAKE_C_COMPILER=clang-19", f"-DCMAKE_PREFIX_PATH={prefix}")
+    cache = (directory / "build/CMakeCache.txt").read_text()
+    assert f"cleat_DIR:PATH={prefix}/" in cache
 
 
 def test_installed_cluster_runs_the_examples(prefix, directory, monkeypatch):
