@@ -19,6 +19,29 @@ From Linux 6.5 on, `IORING_SETUP_NO_MMAP` permits a ring that `/proc` does not s
 **Cost.** Only for mounts without root, and only after `fcntl(O_DIRECT)` or with `O_NONBLOCK` on a kernel that misplaces such io_uring calls. Each transfer reads the caller's mappings in another thread, which was not measured.
 A process with a ring is refused even if it uses `pwrite`. So is any process after `fcntl(O_DIRECT)` on a kernel from 6.5 on that sends no poll. `--assume-no-io-uring` admits both.
 
-**Left.** A process could hide its ring by unmapping it during the request. On a kernel that also misplaces reads without `O_DIRECT`, as 7.3 does, so could `IORING_SETUP_NO_MMAP` for a linked read with `O_NONBLOCK`. Neither was tried.
-
 **Test.** `test_io_uring_passes_as_write_to_same_file`. Its program now ends if the `write` itself is refused, which the test permits only without root. It also checks that a process without a ring is served.
+
+## A hidden ring
+
+That fix left two untried ways to hide a ring. Both were tried later (model-run).
+
+| Caller | Result on a mount without root |
+| --- | --- |
+| Unmaps its ring during the call, on Linux 6.1 | The loss: 16 KiB of writes were confirmed, and the position was 8 KiB. Reads were repeated likewise |
+| `IORING_SETUP_NO_MMAP` with `O_NONBLOCK` and `O_DIRECT`, on Linux 6.12 | Refused, by the rule for kernels from 6.5 on |
+| Both, with and without those flags, on Linux 7.3.0 as root | Correct: that kernel advances the position. The 7.3.11 that did not was not available |
+
+**Fix.** The mount asks the guard whether the thread has an io_uring context. io_uring runs a linked request only in the thread that submitted it, and the context lasts until that thread's requests have ended.
+So the answer does not depend on mappings, descriptors or setup flags. The question is an `ioctl` on the thread's directory in `/proc`: the hook needs no map and no translation of PID namespaces, and the kernel never skips a security hook.
+
+**Cost.** With the guard, three system calls replace the thread that read the mappings. Other threads of a process with a ring are now served. A thread that has once used io_uring stays refused after it has closed the ring.
+
+**Left: only without the guard.** The mount then sees the same requests, and the same `/proc`, in these two histories:
+
+| Must be refused | Must succeed |
+| --- | --- |
+| A `write` returns, and a linked request starts from a ring that only another process has mapped | A process without a ring calls `write` twice with one buffer, as MariaDB may |
+
+Searching the descriptors too would stop this test's program, but not that history, so it was not built.
+
+**Test.** `test_hidden_ring_misplaces_linked_transfer`. Its variant `guard` fails without the fix, and `no-guard` is an expected failure.

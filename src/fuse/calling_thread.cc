@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 
@@ -12,6 +13,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "guard/query.h"
 #include "io/unique_fd.h"
 
 namespace cleat::cleatfs {
@@ -121,6 +123,13 @@ std::optional<bool> HasIoUringOnStack(pid_t thread_id) {
   if (text.empty()) return std::nullopt;
   return text.find(" io_read+") != std::string::npos ||
          text.find(" io_write+") != std::string::npos;
+}
+
+std::optional<bool> HasUsedIoUring(pid_t thread_id) {
+  const UniqueFd directory(open(GetThreadFilePath(thread_id, ".").c_str(), O_RDONLY | O_CLOEXEC));
+  const int answer = ioctl(directory.get(), kRingQueryCommand) == 0 ? 0 : errno;
+  if (answer != kRingAnswer && answer != kNoRingAnswer) return std::nullopt;
+  return answer == kRingAnswer;
 }
 
 bool MayHaveIoUringMapping(pid_t thread_id) {

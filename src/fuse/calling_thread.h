@@ -44,6 +44,8 @@ bool IsThreadKilled(pid_t thread_id);
 std::optional<bool> IsIoUringWorker(pid_t thread_id);
 // For a thread that sleeps. Slow, and returns nothing unless the mount runs as root.
 std::optional<bool> HasIoUringOnStack(pid_t thread_id);
+// Returns nothing without the guard.
+std::optional<bool> HasUsedIoUring(pid_t thread_id);
 // Whether the thread's process has mapped a ring, or that is unknown. Slow, and blocks during page
 // faults.
 bool MayHaveIoUringMapping(pid_t thread_id);

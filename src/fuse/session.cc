@@ -16,7 +16,7 @@
 #include "fuse/protocol_extensions.h"
 #include "fuse/request_dispatcher.h"
 #include "fuse/syncfs_support.h"
-#include "guard/query_client.h"
+#include "guard/mount_table.h"
 
 namespace cleat::cleatfs {
 namespace {
@@ -28,6 +28,7 @@ constexpr Duration kUnmountTimeout = 30s;
 // A mount that has nothing to sync does not wait out an outage.
 constexpr Duration kStopCheckInterval = 5ms;
 constexpr Duration kOptionalWorkTimeout = 2s;
+constexpr Duration kGuardCheckInterval = 1s;
 
 // The buffer that libfuse allocates at the first receive.
 struct ReceiveBuffer {
@@ -60,6 +61,10 @@ dev_t GetDeviceNumber(const std::filesystem::path& directory) {
   struct statx attributes = {};
   statx(AT_FDCWD, directory.c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &attributes);
   return makedev(attributes.stx_dev_major, attributes.stx_dev_minor);
+}
+
+bool IsInMountTable(dev_t device_number) {
+  return guard::ListMounts("/proc/self").contains(device_number);
 }
 
 // As after an unmount.
@@ -165,6 +170,7 @@ Status FuseSession::MountOnDevice(const std::string& device_path) {
   CLEAT_CHECK(fcntl(fuse_session_fd(session), F_SETFL, O_NONBLOCK) == 0);
   session_ = session;
   device_number_ = GetDeviceNumber(options_.directory);
+  was_in_mount_table_ = IsInMountTable(device_number_);
   return {};
 }
 
@@ -172,10 +178,12 @@ Task<Status> FuseSession::ServeVolume(IoThread& thread, Mount::VolumeOpener open
                                       Callback<> report_ready, Promise<Status> stop) {
   Clock& clock = thread.GetRuntime().clock;
   const AccessMode mode = options_.read_only ? AccessMode::kReader : AccessMode::kWriter;
+  const Task<> guard_monitor = MonitorGuard(clock, stop);
   const auto open = Mount::Open(std::move(open_volume), clock, mode, options_.cache_bytes);
   // An open that outlived a stop request would fence the running writer, or a later one.
-  while (!co_await WaitWithTimeout(clock, open, kStopCheckInterval)) {
-    if (stop.IsSet() || HasConnectionEnded(session_)) {
+  for (const Task<> unmount = WaitForUnmount(clock);
+       !co_await WaitWithTimeout(clock, open, kStopCheckInterval);) {
+    if (stop.IsSet() || unmount.IsDone()) {
       co_return Status(StatusCode::kCancelled, "stopped before it was mounted");
     }
   }
@@ -218,6 +226,24 @@ Task<Status> FuseSession::ServeFileSystem(IoThread& thread, Mount& mount, Callba
   const Task<> idle = dispatcher.WaitUntilIdle();
   co_await WaitWithTimeout(clock, idle, GetRemainingUnmountTime(clock));
   co_return status;
+}
+
+Task<> FuseSession::MonitorGuard(Clock& clock, Promise<Status> stop) const {
+  if (options_.allow_unguarded) co_return;
+  while (guard_.IsGuardActive()) co_await Sleep(clock, kGuardCheckInterval);
+  const Status status(StatusCode::kUnavailable, "the mount has stopped, because {}",
+                      guard::kInactiveGuardMessage);
+  if (!stop.IsSet()) stop.Set(status);
+}
+
+Task<> FuseSession::WaitForUnmount(Clock& clock) const {
+  const UniqueFd table(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
+  pollfd table_change{.fd = table.get(), .events = POLLPRI};
+  for (bool has_changed = true; !HasConnectionEnded(session_);
+       has_changed = poll(&table_change, 1, /*timeout=*/0) > 0) {
+    if (has_changed && was_in_mount_table_ && !IsInMountTable(device_number_)) co_return;
+    co_await Sleep(clock, kStopCheckInterval);
+  }
 }
 
 Duration FuseSession::GetRemainingUnmountTime(Clock& clock) const {

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "fs/mount.h"
+#include "guard/query_client.h"
 #include "io/io_thread.h"
 #include "io/unique_fd.h"
 
@@ -61,18 +62,24 @@ class FuseSession {
   Duration GetRemainingUnmountTime(Clock& clock) const;
   // Sets `stop` when the connection ends.
   Task<> ReceiveRequests(IoThread& thread, fuse_session* session, Promise<Status> stop);
+  // Sets `stop` once the guard is inactive, unless the options permit that.
+  Task<> MonitorGuard(Clock& clock, Promise<Status> stop) const;
+  // Completes after an unmount, also a lazy one that a waiting system call outlasts.
+  Task<> WaitForUnmount(Clock& clock) const;
   // For a reader. Call before the mount's first request is received.
   Task<> ServeBackingFile(IoThread& thread, Promise<Status> stop);
   // Finds out how the kernel treats io_uring and syncfs(2), and then calls `report_ready`.
   Task<> ProbeKernel(IoThread& thread, Callback<> report_ready);
 
   const MountOptions options_;
+  const guard::QueryClient guard_;
   Status device_status_;                     // Why a writer's mount has no block device, if so.
   RequestDispatcher* dispatcher_ = nullptr;  // While ServeFileSystem runs.
   fuse_session* session_ = nullptr;
   UniqueFd mount_namespace_;
   dev_t device_number_ = 0;
-  Instant unmount_deadline_;  // Of all waits after a stop.
+  Instant unmount_deadline_;         // Of all waits after a stop.
+  bool was_in_mount_table_ = false;  // False without /proc.
   bool has_been_writer_ = false;
   bool is_unmounted_ = false;                  // By another program.
   std::unique_ptr<BackingFile> backing_file_;  // Null without passthrough, as for a writer.

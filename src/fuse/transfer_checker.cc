@@ -185,12 +185,16 @@ Task<Errno> TransferChecker::CheckNotIoUring(Transfer transfer, DirectIoFile& fi
   co_return EINVAL;
 }
 
-// Without the thread's stack, only a process that has no ring is known not to use io_uring.
+// Without the thread's stack, only a caller that has no ring is known not to use io_uring. Only the
+// guard shows that with certainty (K850).
 Task<TransferChecker::CallerKind> TransferChecker::ClassifyExplainedTransfer(Transfer transfer) {
   if (const std::optional<bool> is_io_uring = HasIoUringOnStack(transfer.thread_id)) {
     co_return *is_io_uring ? CallerKind::kIoUring : CallerKind::kOther;
   }
   if (trusts_unknown_callers_) co_return CallerKind::kOther;
+  if (const std::optional<bool> has_ring = HasUsedIoUring(transfer.thread_id)) {
+    co_return *has_ring ? CallerKind::kUnknown : CallerKind::kOther;
+  }
   // IORING_SETUP_NO_MMAP permits a ring that /proc does not show.
   static const bool kPermitsUnmappedRings = IsKernelAtLeast("6.5");
   if (kPermitsUnmappedRings && (transfer.file.flags & O_DIRECT) != 0)

@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "guard/mount_table.h"
 #include "guard/query_client.h"
 
 namespace cleat::guard {
@@ -96,6 +97,20 @@ Status StartGuard() {
   const Status exchange_status = ExchangeHooks();
   const Status removal_status = RemoveDirectory(kStagingDirectory);
   return exchange_status.ok() ? removal_status : exchange_status;
+}
+
+Status CheckNoMountExists() {
+  std::error_code error;
+  for (std::filesystem::directory_iterator process("/proc", error), end; process != end;
+       process.increment(error)) {
+    const std::map<dev_t, std::string> mounts = ListMounts(process->path());
+    if (mounts.empty()) continue;
+    return {StatusCode::kUnavailable,
+            "{}/mountinfo lists a mount on {}, which may need the guard; unmount it first, or pass "
+            "--force, which stops every mount without allow_unguarded_mounts",
+            process->path().string(), mounts.begin()->second};
+  }
+  return error ? Status::FromErrno(error.value(), "cannot list /proc") : Status();
 }
 
 Status StopGuard() {

@@ -9,6 +9,8 @@ namespace cleat::guard {
 
 // Replaces the hooks of an earlier call, with no interval between the two.
 Status StartGuard();
+// Fails if a process sees a mount, which may need the guard.
+Status CheckNoMountExists();
 Status StopGuard();
 Status CheckGuardIsActive();
 

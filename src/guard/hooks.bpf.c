@@ -1,6 +1,6 @@
 // Security hooks that refuse, on Cleat's mounts, the calls that Linux answers from its own copy of
 // an inode without a FUSE request. journal/filesystem-guard.md has the kernel's code for each.
-// They also tell a mount which requests are parts of a split call.
+// They also tell a mount which requests are parts of a split call, and which threads use io_uring.
 
 #include <asm/unistd_64.h>
 #include <linux/bpf.h>
@@ -77,12 +77,26 @@ struct pt_regs {
 struct thread_info {
   __u32 status;
 };
+struct hlist_node {
+  struct hlist_node* next;
+};
+struct hlist_head {
+  struct hlist_node* first;
+};
+struct pid {
+  struct hlist_head tasks[1];  // The first is for PIDTYPE_PID, as in `pid_links`.
+};
+struct proc_inode {
+  struct pid* pid;
+  struct inode vfs_inode;
+};
 struct task_struct {
   struct thread_info thread_info;
   void* stack;
   unsigned flags;
   struct io_uring_task* io_uring;
   struct sigpending pending;
+  struct hlist_node pid_links[1];
 };
 #pragma clang attribute pop
 
@@ -363,6 +377,18 @@ static __always_inline int AnswerQuery(unsigned long query_address) {
   return search.is_split ? -kSplitCallAnswer : -kWholeCallAnswer;
 }
 
+// io_uring starts a request in another system call only in the thread that has submitted it. That
+// thread keeps its `io_uring` field until its requests have ended, whatever happens to the ring.
+static __always_inline int AnswerRingQuery(const struct file* file) {
+  if (file->f_inode->i_sb->s_magic != PROC_SUPER_MAGIC) return 0;
+  const struct proc_inode* inode =
+      (void*)BPF_CORE_READ(file, f_inode) - bpf_core_field_offset(struct proc_inode, vfs_inode);
+  const void* link = BPF_CORE_READ(inode, pid, tasks[0].first);
+  if (!link) return 0;
+  const struct task_struct* task = link - bpf_core_field_offset(struct task_struct, pid_links);
+  return BPF_CORE_READ(task, io_uring) ? -kRingAnswer : -kNoRingAnswer;
+}
+
 static __always_inline int CheckIoctlCommand(const struct file* file, unsigned command) {
   return (command == FIONREAD || command == FIOQSIZE) && IsCleatFile(file, S_IFREG) ? -ENOTTY : 0;
 }
@@ -370,6 +396,7 @@ static __always_inline int CheckIoctlCommand(const struct file* file, unsigned c
 SEC("lsm/file_ioctl")
 int BPF_PROG(CheckIoctl, struct file* file, unsigned command, unsigned long argument) {
   if (command == kGuardQueryCommand) return AnswerQuery(argument);
+  if (command == kRingQueryCommand) return AnswerRingQuery(file);
   return CheckIoctlCommand(file, command);
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
-// A mount's question to the guard, as an ioctl(2) on any descriptor. The guard answers by failing
-// the call with one of the errors below. Also included by hooks.bpf.c.
+// A mount's questions to the guard, each an ioctl(2). The guard answers by failing the call with
+// one of the errors below. Also included by hooks.bpf.c.
 
 #include <linux/errno.h>
 #include <linux/ioctl.h>
@@ -27,8 +27,16 @@ enum {
 };
 
 enum {
-  // A mount that needs other hooks must use another number, so that it notices earlier ones.
-  kGuardQueryCommand = _IOW('C', 0xE1, struct GuardQuery),
+  // A mount that needs other hooks must use another number, so that it notices earlier ones. Later
+  // hooks must still answer this one, or running mounts stop.
+  kGuardQueryCommand = _IOW('C', 0xE1, struct GuardQuery),  // For any descriptor.
   kWholeCallAnswer = ECHRNG,
   kSplitCallAnswer = ELNRNG,  // The request is the first part of a call that must be atomic.
+};
+
+enum {
+  // For a descriptor of a thread's directory in /proc.
+  kRingQueryCommand = _IO('C', 0xE2),
+  kNoRingAnswer = EL2NSYNC,
+  kRingAnswer = EL3HLT,  // The thread has used io_uring since its last execve(2).
 };

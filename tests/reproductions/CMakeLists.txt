@@ -5,7 +5,8 @@ set(programs kill_during_page_fault kill_ring_submitter stat_in_threads transfer
              poll_file_size read_after_append read_after_truncation submit_pages_under_memory_limit
              close_at_exit compete_for_memory submit_under_memory_limit time_out_under_memory_limit
              call_from_threads cancel_block_thread commit_beside_queues lossy_disk read_after_kill
-             read_beside_log read_log_tail stat_after_fence write_through_queue)
+             read_beside_log read_log_tail stat_after_fence write_through_queue
+             transfer_with_hidden_ring)
 foreach(program ${programs})
   add_executable(${program} programs/${program}.c)
   target_compile_definitions(${program} PRIVATE _GNU_SOURCE)

@@ -18,7 +18,8 @@ import pytest
 
 from harness import applications
 from harness.cluster import Cluster
-from harness.command import BUILD_DIRECTORY, get_error, pause_processes, run_program, wait_until
+from harness.command import (BUILD_DIRECTORY, COMMAND_TIMEOUT_S, get_error, pause_processes,
+                             run_program, wait_until)
 from harness.files import open_descriptor
 from harness.guest import is_in_guest
 from harness.mount import WITHOUT_PASSTHROUGH, mount_volume
@@ -64,7 +65,7 @@ def run_guard():
     try:
         yield
     finally:
-        run_program(GUARD, "stop")
+        run_program(GUARD, "stop", "--force")
         wait_until(lambda: count_attached_guards() == 0, "the kernel to detach the hooks")
 
 
@@ -159,6 +160,23 @@ def test_default_mount_needs_guard(shared_cluster, volume, writer, file_name, di
         mount.kill()
     with contextlib.suppress(OSError):
         os.close(descriptor)
+
+
+def test_mount_does_not_outlast_guard(shared_cluster, volume, directory):
+    """K1130: `stop` also sees a mount in another namespace."""
+    config = directory / "client.toml"
+    config.write_text(shared_cluster.config.read_text().replace("allow_unguarded_mounts", "#"))
+    with run_guard():
+        with mount_volume(config, volume, launcher=["unshare", "--mount"]) as mount:
+            assert str(mount.path) in run_program(GUARD, "stop", check=False).stderr
+            run_program(GUARD, "start")
+            wait_until(lambda: count_attached_guards() == 1, "the replacement of the hooks")
+            append_page(Path(f"/proc/{mount.process.pid}/root{mount.path}/guarded"))
+            run_program(GUARD, "stop", "--force")
+            assert mount.process.wait(COMMAND_TIMEOUT_S) == 1
+            assert "the guard is not active" in mount.log.read_text()
+        run_program(GUARD, "start")
+        run_program(GUARD, "stop")
 
 
 def test_call_with_many_buffers_splits_no_page(writer, file_name):

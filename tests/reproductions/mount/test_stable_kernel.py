@@ -18,6 +18,7 @@ from testbed.units import MIB
 
 # The sandbox has no network, so the import downloads the kernel.
 fetch_kernel("6.1")
+fetch_kernel("6.12")
 
 SCRIPT_HEADER = """export CLEAT_CONFIG={config} PATH={build}/bin:$PATH
 wait_until_ready() {{ until grep -qs ' info ready' "$1"; do sleep 0.05; done; }}
@@ -57,13 +58,13 @@ report exited
 """
 
 
-def run_script(script):
+def run_script(script, kernel_version="6.1"):
     """Return the text of each call of the script's function `report`."""
     cluster = start_cluster("--plaintext", "--controllers", 1)
     create_file_system(cluster)
     config = shutil.copy(cluster.config, tempfile.gettempdir())  # The guest has its own /dev.
     header = SCRIPT_HEADER.format(config=config, build=BUILD_DIRECTORY)
-    _, output = run_in_guest("bash", "-c", header + script, kernel_version="6.1",
+    _, output = run_in_guest("bash", "-c", header + script, kernel_version=kernel_version,
                              shared_directories=[Path(config).parent])
     return [line.partition("result:")[2].strip() for line in output.splitlines()
             if "result:" in line]
@@ -75,6 +76,16 @@ def make_transfer_command(path, access, operation, method, count, length=4096):
     first_line = 2 if prefix else 1
     return (f"report $(transfer_at_position {path} {flags} {operation} {length} "
             f"{prefix}{f'{method} ' * count} | tail -n +{first_line} | tr ' ' :)\n")
+
+
+def make_user_script(user, script):
+    """The result runs `script` as `user`, who may write the file system's root directory."""
+    return ("start_mount setup; chmod 777 /run /run/setup /dev/fuse\n"
+            "install --mode=644 $CLEAT_CONFIG /run/config; CLEAT_CONFIG=/run/config\n"
+            "mkdir /run/bin; cp $(which cleat transfer_at_position transfer_with_hidden_ring) "
+            "/run/bin; PATH=/run/bin:$PATH\n"
+            "export -f wait_until_ready start_mount report\n"
+            f"setpriv --reuid={user} bash -c {shlex.quote(script)}")
 
 
 def parse_transfers(result):
@@ -161,16 +172,34 @@ def test_io_uring_passes_as_write_to_same_file(user):
               + "".join(make_transfer_command("/run/writer/table", os.O_RDWR | os.O_CREAT,
                                               operation, method, 2)
                         for operation in ("write", "read") for method in ("aio", "synchronous")))
-    transfers, size, *other_transfers = run_script(
-        "start_mount setup; chmod 777 /run /run/setup /dev/fuse\n"
-        "install --mode=644 $CLEAT_CONFIG /run/config; CLEAT_CONFIG=/run/config\n"
-        "mkdir /run/bin; cp $(which cleat transfer_at_position) /run/bin; PATH=/run/bin:$PATH\n"
-        "export -f wait_until_ready start_mount report\n"
-        f"setpriv --reuid={user} bash -c {shlex.quote(script)}")
+    transfers, size, *other_transfers = run_script(make_user_script(user, script))
     assert [length for length, _ in parse_transfers(" ".join(other_transfers))] == [4096] * 8
     assert (user != "root" and not IS_CONTROL) or len(parse_transfers(transfers)) == 2
     expected = sum(4096 + max(length, 0) for length, _ in parse_transfers(transfers))
     check_outcome(int(size) == expected, f"expected {expected} bytes; the file has {size}")
+
+
+@pytest.mark.parametrize("variant", ["guard", "no-guard", "guard-no-mmap"])
+def test_hidden_ring_misplaces_linked_transfer(variant):
+    """K850: on a mount without root, io_uring starts a transfer at the file position when its
+    thread's read(2) or write(2) returns. The process has unmapped its ring. With `no-mmap`, it uses
+    IORING_SETUP_NO_MMAP and O_NONBLOCK on Linux 6.12. A process without a ring must be served.
+
+    Trigger: fcntl(2) sets O_DIRECT. Control: open(2) sets it."""
+    version, ring, flags = (("6.12", "no-mmap", os.O_DIRECT | os.O_NONBLOCK)
+                            if variant == "guard-no-mmap" else ("6.1", "unmapped", os.O_DIRECT))
+    open_flags = os.O_RDWR | (flags if IS_CONTROL else 0)
+    script = "start_mount writer; truncate --size=64K /run/writer/log; export WITHOUT_RING=1\n"
+    for operation in ("write", "read"):
+        script += (f"report $(transfer_with_hidden_ring /run/writer/log {open_flags} {flags} "
+                   f"{operation} {ring})\n"
+                   + make_transfer_command("/run/writer/log", os.O_RDWR, operation, "aio", 1))
+    setup = "" if variant == "no-guard" else "cleat-guard start || exit\n"
+    results = run_script(setup + make_user_script("nobody", script), version)
+    assert [parse_transfers(result)[0][0] for result in results[1::2]] == [4096] * 2
+    pairs = [result.split() for result in results[::2]]
+    check_outcome(all(confirmed_bytes == position for confirmed_bytes, position in pairs),
+                  f"expected equal confirmed bytes and positions for writes and reads; got {pairs}")
 
 
 def test_killed_container_blocks_sync_on_stable_kernel():
