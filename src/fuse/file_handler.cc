@@ -73,7 +73,7 @@ PassthroughMode FileHandler::ChoosePassthroughMode(InodeNumber number, int open_
 }
 
 Errno FileHandler::CheckOpen(InodeNumber number, int open_flags) const {
-  if (context_.HasUnconfirmedSize(number)) return ESTALE;  // The kernel repeats the lookup.
+  if (context_.HasUnconfirmedAttributes(number)) return ESTALE;  // The kernel repeats the lookup.
   // The open would have to name the backing file, and the kernel would fail it with EIO (K309).
   const bool needs_large_file_flag = passthrough_inodes_.contains(number);
   return needs_large_file_flag && (open_flags & kLargeFileFlag) == 0 ? EOVERFLOW : 0;

@@ -152,6 +152,13 @@ Task<Errno> InodeHandler::Rename(fuse_req_t /*request*/, const EntryName& source
 
 Task<Errno> InodeHandler::ChangeAttributes(fuse_req_t request, InodeNumber number,
                                            AttributeChanges changes) {
+  // The kernel may have checked the call against an owner from before the promotion (K1070).
+  const Inode* inode = context_.GetMetadata().FindInode(number);
+  if (const uid_t uid = fuse_req_ctx(request)->uid; context_.HasUnconfirmedAttributes(number) &&
+                                                    inode != nullptr && uid != 0 &&
+                                                    uid != inode->attributes.uid) {
+    co_return EPERM;
+  }
   if (changes.size_bytes || changes.uid || changes.gid) {
     if (const uint32_t bits = FindRevokedModeBits(context_.GetMetadata(), request, number)) {
       const uint32_t mode = context_.GetMetadata().FindInode(number)->attributes.mode;

@@ -70,8 +70,10 @@ class RequestContext {
   bool MayChangeFile(InodeNumber number) const {
     return writer != nullptr && !write_drainer.IsDraining(number);
   }
-  // The kernel's size of another file is exact once it has asked for the attributes again.
-  bool HasUnconfirmedSize(InodeNumber number) const { return unconfirmed_inodes_.contains(number); }
+  // The kernel's size and owner of another inode are exact once it has asked for them again.
+  bool HasUnconfirmedAttributes(InodeNumber number) const {
+    return unconfirmed_inodes_.contains(number);
+  }
   void RecordAttributeReply(InodeNumber number, pid_t thread_id);
 
   Executor& executor;

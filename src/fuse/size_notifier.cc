@@ -421,7 +421,8 @@ Task<Errno> SizeNotifier::FinishUpdates(WriteDrainer& drainer,
   writable_inodes_.clear();
   barriers_.clear();
   on_finished(std::move(closed_inodes));
-  // Such a name keeps its inode from being deleted, or its directory from being moved.
+  // A lost name keeps its inode from being deleted, or its directory from being moved. fchmod(2)
+  // checks the kernel's copy of the owner without a request.
   const Task<> lookups = LookUpPaths(thread_, std::move(stale_paths));
   co_await WaitWithTimeout(clock_, lookups, kReloadTimeout);
   co_return 0;
@@ -432,7 +433,8 @@ std::vector<std::filesystem::path> SizeNotifier::ListStalePaths() const {
   for (const auto& [number, known] : known_inodes_) {
     for (const auto& [parent, name] : known.entries) {
       const Inode* directory = mount_.GetMetadata().FindInode(parent);
-      if (directory != nullptr && directory->FindEntry(name) != number) {
+      if (directory != nullptr &&
+          (directory->FindEntry(name) != number || HasStaleAccessState(number))) {
         paths.push_back(BuildReloadPath(parent) / name);
       }
     }

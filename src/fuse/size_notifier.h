@@ -62,7 +62,7 @@ class SizeNotifier {
   // For a promotion, while the metadata does not change. Makes the sizes of all open files exact,
   // drains the writes that may have used others, and ends all tracking. `on_finished` then gets the
   // other inodes that the kernel has.
-  // After that, makes the kernel drop its outdated names.
+  // After that, makes the kernel drop its outdated names and permissions.
   Task<Errno> FinishUpdates(WriteDrainer& drainer,
                             Callback<void(std::set<InodeNumber>)> on_finished);
 
@@ -123,7 +123,7 @@ class SizeNotifier {
   std::optional<SizeVersion> FindSize(InodeNumber number) const;
   // Returns null unless the inode is open.
   KnownInode* FindOpenInode(InodeNumber number);
-  // The names that the kernel may have for an inode that has lost them.
+  // The names that the kernel may have for an inode that has lost them, or has new permissions.
   std::vector<std::filesystem::path> ListStalePaths() const;
   // These require that the inode exists.
   AccessState GetAccessState(InodeNumber number) const;

@@ -56,8 +56,10 @@ Task<Status> Transmission::Run() {
   std::optional<decltype(connection_order_.Register(connection_))> registration;
   if (!export_.read_only) registration.emplace(connection_order_.Register(connection_));
   const Status status = co_await ReceiveRequests();
-  // A client may read replies after NBD_CMD_DISC.
-  if (status.ok() || (has_acknowledged_write_ && !stream_.HasPeerDiscardedData())) {
+  // A client may read replies after NBD_CMD_DISC, or after a half-close. Over TCP, that looks like
+  // a close, and each acknowledgment that is sent counts.
+  if (status.ok() || (!stream_.IsTcp() && !stream_.IsClosed()) ||
+      (has_acknowledged_write_ && !stream_.HasPeerDiscardedData())) {
     connection_order_.ConfirmTakeover(connection_);
   }
   connection_.is_receiving = false;
@@ -137,6 +139,7 @@ Task<Status> Transmission::SkipPayload(uint64_t length) {
 // Every reply to a write means durable, so a flush and the FUA flag need no work.
 Task<> Transmission::Execute(Request request, Buffer payload, uint32_t payload_crc,
                              Semaphore::Permit permit, std::shared_ptr<void> /*write_token*/) {
+  const auto tracking = connection_order_.TrackRequest(connection_);
   Status status;
   Buffer reply_data;
   Semaphore::Permit bulk_read_permit;
@@ -278,12 +281,16 @@ Task<> Transmission::SendReplies() {
 }
 
 // Nothing follows the acknowledgment meanwhile, so a reset shows that the client has not read it.
+// The timeout is for a client that reads only once several replies have arrived.
 Task<> Transmission::WaitUntilAcknowledgmentIsRead() {
   has_acknowledged_write_ = true;
-  const Instant deadline = runtime_.clock.Now() + ConnectionOrder::kPredecessorTimeout;
-  while (!stream_.HasPeerReadAll() && runtime_.clock.Now() < deadline) {
+  const Instant start_time = runtime_.clock.Now();
+  while (!stream_.HasPeerReadAll() && connection_order_.HasUnconfirmedTakeover(connection_)) {
     if (stream_.IsClosed()) co_return;
-    co_await Sleep(runtime_.clock, kAcknowledgmentPollInterval);
+    const Duration waiting_time = runtime_.clock.Now() - start_time;
+    if (waiting_time >= ConnectionOrder::kPredecessorTimeout && HasReplies()) break;
+    co_await Sleep(runtime_.clock,
+                   std::clamp(waiting_time / 4, kAcknowledgmentPollInterval, kMaxProbeDelay));
   }
   connection_order_.ConfirmTakeover(connection_);
 }

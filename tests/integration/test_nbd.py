@@ -8,6 +8,7 @@ import socket
 import ssl
 import stat
 import struct
+import time
 from pathlib import Path
 from typing import Any, Callable, Iterator
 
@@ -222,6 +223,27 @@ def test_earlier_client_never_overwrites_a_later_one(shared_cluster: Cluster, vo
         reconnected = server.connect()
         reconnected.pwrite(b"new", 0)
         assert reconnected.pread(4, 0) == b"new\7"
+
+
+@pytest.mark.parametrize("history", ["opened-together", "replaced", "opened-beside-requests"])
+def test_idle_connection_overwrites_others_of_its_client(shared_cluster: Cluster, volume: str,
+                                                         history: str) -> None:
+    with serve_nbd(shared_cluster.config, volume, "--listen", "127.0.0.1:0",
+                   "--plaintext") as server:
+        handles = [server.connect() for _ in range(1 if history == "opened-beside-requests" else 2)]
+        handles[0].pwrite(b"first", 0)
+        if history == "opened-beside-requests":
+            handles.append(server.connect())
+            handles[1].pwrite(b"joined", 0)
+            handles[0].pread(1, 0)
+        for _ in range(2 if history == "replaced" else 0):
+            handles.pop(0).shutdown()
+            handles.append(server.connect())
+            handles[1].pwrite(b"replaced", 0)
+        handles[1].pwrite(b"newer", 0)
+        time.sleep(5.5)  # A peer's only connection would count as another client after 5 s.
+        handles[0].pwrite(b"older", 0)
+        assert handles[1].pread(5, 0) == b"older"
 
 
 @pytest.mark.parametrize("transport", ["unix", "tcp"])

@@ -3,10 +3,11 @@
 import time
 
 import nbd
+import pytest
 
 from testbed.client import describe_page, make_page
 from testbed.cluster import start_cluster
-from testbed.nbd_client import connect_nbd, export_volume
+from testbed.nbd_client import connect_nbd, export_over_tcp, export_volume
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import start_python
 from testbed.units import PAGE_SIZE
@@ -30,7 +31,8 @@ import select, sys, time
 from testbed.client import make_page
 from testbed.nbd_client import connect_nbd, make_buffer
 handle = connect_nbd(sys.argv[1])
-handle.aio_pwrite(make_buffer(make_page("unread")), 0)
+for _ in range(int(sys.argv[2])):
+    handle.aio_pwrite(make_buffer(make_page("unread")), 0)
 select.select([handle.aio_get_fd()], [], [])
 print("unread", flush=True)
 time.sleep(100)
@@ -60,16 +62,17 @@ def test_killed_successor_loses_acknowledged_write():
     check_outcome(label == "'successor'", f"expected the page 'successor'; got {label}")
 
 
-def test_hung_client_takes_over_without_acknowledgment():
+@pytest.mark.parametrize("variant", ["one-request", "two-requests", "tcp"])
+def test_hung_client_takes_over_without_acknowledgment(variant):
     """K1053: beside a running client on the Unix socket, another sends one write, reads nothing,
-    and is killed 10 s after the reply. The running client then writes that page. Control: it is
-    killed at once."""
+    and is killed 10 s after the reply. The running client then writes that page. The variants add
+    a second write, or use TCP. Control: it is killed at once, and uses the Unix socket."""
     cluster = start_cluster("--controllers", "1")
     cluster.create_volume()
-    uri = export_volume(cluster)
+    uri = (export_over_tcp if variant == "tcp" and not IS_CONTROL else export_volume)(cluster)
     running = connect_nbd(uri)
     running.pwrite(make_page("first"), 0)
-    hung = start_python(HUNG_CLIENT_SOURCE, uri)
+    hung = start_python(HUNG_CLIENT_SOURCE, uri, "2" if variant == "two-requests" else "1")
     assert hung.stdout.readline().strip() == "unread"
     time.sleep(0 if IS_CONTROL else 10)
     hung.kill()

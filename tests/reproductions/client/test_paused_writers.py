@@ -23,7 +23,10 @@ from testbed.client import make_page
 from testbed.nbd_client import connect_nbd
 handle = connect_nbd(sys.argv[1])
 for line in sys.stdin:
-    handle.pwrite(make_page(line.strip()), 0)
+    if line == "reconnect\\n":
+        handle = connect_nbd(sys.argv[1])
+    else:
+        handle.pwrite(make_page(line.strip()), 0)
     print("ok")
 """
 # It keeps its connection to the server after its client has ended.
@@ -116,6 +119,31 @@ def test_resumed_nbd_peer_overwrites_successor(variant):
         paused.kill()
     resume_processes([paused.pid])
     time.sleep(2)
+    data = bytes(successor.pread(PAGE_SIZE, 0))
+    check_outcome(data == make_page("successor"),
+                  f"expected the page 'successor'; got {describe_page(data)}")
+
+
+@pytest.mark.parametrize("variant", ["first-write", "new-connection"])
+def test_resumed_nbd_client_takes_over(variant):
+    """K725: an NBD client is paused with a write still to send, and another writes that page. The
+    paused one resumes, and that is its first write, or it reconnects before it. Control: it is
+    killed instead."""
+    cluster = start_cluster("--controllers", "1")
+    cluster.create_volume()
+    uri = export_volume(cluster)
+    client = start_python(NBD_CLIENT_SOURCE, uri)
+    client.stdin.write("reconnect\n" if variant == "first-write" else "first\n")
+    assert client.stdout.readline().strip() == "ok"
+    pause_processes([client.pid])
+    client.stdin.write("delayed\n" if variant == "first-write" else "reconnect\ndelayed\n")
+    client.stdin.close()
+    successor = connect_nbd(uri)
+    successor.pwrite(make_page("successor"), 0)
+    if IS_CONTROL:
+        client.kill()
+    resume_processes([client.pid])
+    client.wait()
     data = bytes(successor.pread(PAGE_SIZE, 0))
     check_outcome(data == make_page("successor"),
                   f"expected the page 'successor'; got {describe_page(data)}")

@@ -1,0 +1,80 @@
+"""A change of attributes through a descriptor that was opened before a promotion."""
+
+import errno
+import os
+import stat
+
+import pytest
+
+from testbed.cluster import start_cluster
+from testbed.mounts import create_file_system, start_mount
+from testbed.outcome import IS_CONTROL, check_outcome
+
+NOBODY_ID = 65534
+
+
+def run_as_nobody(function):
+    """Return the errno of `function` in a child without privileges, or 0."""
+    pid = os.fork()
+    if pid == 0:
+        os.setgroups([])
+        os.setresgid(NOBODY_ID, NOBODY_ID, NOBODY_ID)
+        os.setresuid(NOBODY_ID, NOBODY_ID, NOBODY_ID)
+        try:
+            function()
+        except OSError as error:
+            os._exit(error.errno)
+        os._exit(0)
+    return os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])
+
+
+@pytest.mark.parametrize("kind", ["directory", "file", "renamed-file"])
+def test_former_owner_changes_mode_after_promotion(kind):
+    """K1070: a descriptor of a directory, or an O_PATH descriptor of a file, is open on a reader.
+    The writer gives the inode from `nobody` to root, and the reader is promoted. `nobody` then
+    changes the mode through the descriptor. With `renamed-file`, the writer also renames it.
+    Control: the chown follows the promotion."""
+    cluster = start_cluster("--controllers", 1)
+    create_file_system(cluster)
+    writer, _ = start_mount(cluster, "writer")
+    reader, _ = start_mount(cluster, "reader", "--read-only")
+    if kind == "directory":
+        (writer / "target").mkdir(mode=0o700)
+    else:
+        (writer / "target").touch(mode=0o600)
+    os.chown(writer / "target", NOBODY_ID, NOBODY_ID)
+    descriptor = os.open(reader / "target", os.O_RDONLY if kind == "directory" else os.O_PATH)
+    if not IS_CONTROL:
+        os.chown(writer / "target", 0, 0)
+    name = "renamed" if kind == "renamed-file" else "target"
+    (writer / "target").rename(writer / name)
+    cluster.run("promote", reader)
+    if IS_CONTROL:
+        os.chown(reader / name, 0, 0)
+    target = descriptor if kind == "directory" else f"/proc/self/fd/{descriptor}"
+    error = run_as_nobody(lambda: os.chmod(target, 0o777))
+    attributes = (reader / name).stat()
+    check_outcome(error == errno.EPERM,
+                  f"""expected EPERM from chmod by uid {NOBODY_ID}; got errno {error}, and the inode
+                  has uid {attributes.st_uid} and mode {stat.S_IMODE(attributes.st_mode):o}""")
+
+
+@pytest.mark.parametrize("variant", ["same-name", "renamed"])
+def test_new_owner_changes_mode_after_promotion(variant):
+    """K1070, K1131: an O_PATH descriptor of a file is open on a reader. The writer gives the file
+    to `nobody`, and may rename it. After the promotion, `nobody` changes the mode through the
+    descriptor. Control: fstat(2) precedes that."""
+    cluster = start_cluster("--controllers", 1)
+    create_file_system(cluster)
+    writer, _ = start_mount(cluster, "writer")
+    reader, _ = start_mount(cluster, "reader", "--read-only")
+    (writer / "target").touch()
+    descriptor = os.open(reader / "target", os.O_PATH)
+    os.chown(writer / "target", NOBODY_ID, NOBODY_ID)
+    if variant == "renamed":
+        (writer / "target").rename(writer / "renamed")
+    cluster.run("promote", reader)
+    if IS_CONTROL:
+        os.fstat(descriptor)
+    error = run_as_nobody(lambda: os.chmod(f"/proc/self/fd/{descriptor}", 0o600))
+    check_outcome(error == 0, f"expected the owner's chmod to succeed; got errno {error}")
