@@ -10,6 +10,6 @@
 
 **Rejected.** Detecting it at the follower: after one more epoch, the log has grown past its checkpoint.
 
-**Limit.** That member still keeps a marker that the others have lost: [K1006](k1006-earlier-cut-on-third-member.md).
+**Limit.** The count could be too low, and that member kept a marker that the others had lost ([K1006](k1006-earlier-cut-on-third-member.md)). The fix of [K1005](k1005-diverged-third-member.md) stores what the follower needs to detect both.
 
 **Test.** `CheckpointedWriteTest.OldPrimarySkipsNoLaterRecord`.

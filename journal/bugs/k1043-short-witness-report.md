@@ -12,6 +12,6 @@ That refusal says nothing about the earlier attempt. A stale snapshot ID, a lack
 
 **Cost.** A merge that relies on the writer also waits for writes that lack space after an unanswered attempt, and for dependents that were sent before they were held. On full disks, it must store the former, so by reading K1040 has more triggers.
 
-**Limits.** A write leaves the list when it is reported as cancelled (K1005). A follower still cannot detect a count of no-ops that is too low.
+**Limits.** A write left the list when it was reported as cancelled, and a follower could not detect a count of no-ops that was too low: [K1005](k1005-diverged-third-member.md).
 
 **Tests.** `WitnessReportTest`: three of its four tests fail without the fix. The original reproduction is not in the suite, because the controller detects the rollback in some runs, and its read then correctly times out.

@@ -30,6 +30,6 @@ sends them whatever its windows permit.
 
 **Cost.** Such a merge takes one more log write at each replica. It needs the writer to reach the primary: if it reaches only the other member, that gets the grant after 3 s. The repeated writes pass the checks for space. If the writer dies in between, the chunk waits as in K651.
 
-**Limits.** A writer or a chunkserver of 0.3.0 still has the bug. By reading, so does a delayed copy of a write that was cancelled for lack of space: it may commit after its writer has stopped listing it (K1005).
+**Limits.** A writer or a chunkserver of 0.3.0 still has the bug. So did a delayed copy of a write that was cancelled for lack of space: [K1005](k1005-diverged-third-member.md).
 
 **Tests.** `UnansweredWriteTest`, `UnreachablePrimaryTest`, `LogExtensionTest`, `RepeatedWriteIsAnsweredOnlyOnceAFollowerHasIt`, `CloseWithAnUnansweredWriteDelaysOnlyItsChunk`, and `test_read_write_disappears_after_rollback` with real processes.

@@ -62,7 +62,7 @@ struct FloorTerms {
   Floor offer;                // The write quorum waits for the recipient: it may take this floor.
   uint64_t allows_floor = 0;  // The recipient may start the epoch with a floor.
   // As `offer`, unless a record of the recipient overlaps the primary's damage. Those ranges
-  // follow.
+  // follow. In kStart, EncodeForkRanges precedes them.
   Floor offer_beside_damage;
 };
 
@@ -140,7 +140,7 @@ struct ConfirmMessage {
 };
 
 // The trailer is the replica's records, as LogRun values. A floor is reported as the checkpoint
-// (P4). The payload, which earlier releases omit, is its LogTrust, SealFlags, and
+// (P4). The payload, which earlier releases omit, is its LogTrust, SealFlags, EncodeForkRuns and
 // Replica::ListDispensableRecords.
 struct SealResponse {
   Epoch started_epoch = 0;

@@ -128,6 +128,7 @@ void ChunkWriter::SendIfPossible(Entry& entry) {
   if (entry.index - first_index_ >= kMaxRequestSpan) sent_beyond_span_.insert(entry.index);
   if (const std::optional<Instant> time = std::exchange(entry.write.issue_time, std::nullopt)) {
     router_.AddQueueTime(router_.GetClock().Now() - *time);
+    entry.first_completed_below = entries_.front()->wire_id;
   }
   entry.may_use_reserve = entry.omits_payload = false;
   router_.StartCall(entry, chunk_.index, entry.write.GetShape());
@@ -265,7 +266,13 @@ Status ChunkWriter::Repetition::SendAttempt(Rpc& rpc, const std::shared_ptr<Chan
 Result<Duration> ChunkWriter::Entry::AcceptResponse(Message response) {
   CLEAT_ASSIGN_OR_RETURN(const Packet<WriteResponse> packet,
                          Rpc::DecodeResponse(kWrite, std::move(response)));
-  return owner.router_.RecordAcknowledgment(owner.chunk_.index, packet.body);
+  Result<Duration> latency = owner.router_.RecordAcknowledgment(owner.chunk_.index, packet.body);
+  // W6. A record of the failed write precedes this one, so the acknowledged prefix includes it.
+  if (latency.ok() && first_completed_below > owner.last_unwitnessed_id_ &&
+      packet.body.prefix_seq >= packet.body.seq) {
+    owner.last_unwitnessed_id_ = 0;
+  }
+  return latency;
 }
 
 absl::btree_set<ChunkWriter::WriteIndex> ChunkWriter::CollectDependents(const Entry& entry) const {
@@ -351,7 +358,9 @@ void ChunkWriter::Finish(WriteIndex index, Status status) {
     HoldDependents(entry);
   }
   while (!entries_.empty() && entries_.front()->state == State::kRefused) {
-    results.emplace_back(entries_.front()->write.request_id, entries_.front()->refusal);
+    const Entry& refused = *entries_.front();
+    if (refused.HasUnansweredAttempt()) last_unwitnessed_id_ = refused.wire_id;
+    results.emplace_back(refused.write.request_id, refused.refusal);
     Remove(first_index_);
   }
   SendCandidates();

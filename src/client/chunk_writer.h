@@ -66,6 +66,9 @@ class ChunkWriter {
   std::list<AbandonedWrite> ListAbandonedWrites() const;
   // Whether an incomplete write has ever been sent, even if it is now held or refused.
   bool HasSentIncompleteWrite() const;
+  // Whether a write has failed after an attempt without an answer, and no acknowledgment covers a
+  // record of that attempt yet. The writer is no witness (M5) for the chunk meanwhile.
+  bool HasUnwitnessedWrite() const { return last_unwitnessed_id_ != 0; }
   // Fixes the write's position in the order. It is sent only after Release.
   WriteIndex Add(ChunkWrite write);
   // Never calls the listener inline.
@@ -104,6 +107,7 @@ class ChunkWriter {
     // Its ID for the primary. `completed_below` needs these to rise in the order of Add, so it
     // exceeds `write.request_id` if a later request was added first.
     RequestId wire_id = 0;
+    RequestId first_completed_below = 0;  // No attempt has had a lower `completed_below`.
     State state = State::kUnreleased;
     bool may_use_reserve = false;
     bool omits_payload = false;          // See kWrite.
@@ -167,6 +171,7 @@ class ChunkWriter {
   absl::btree_set<WriteIndex> discards_;    // The incomplete ones.
   WriteIndex first_index_ = 0;
   RequestId last_wire_id_ = 0;
+  RequestId last_unwitnessed_id_ = 0;             // See HasUnwitnessedWrite.
   absl::btree_set<WriteIndex> sent_beyond_span_;  // Serial writes, complete or not.
   Semaphore space_check_lock_{1};
   Instant space_check_time_ = Instant::min();

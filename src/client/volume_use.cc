@@ -6,6 +6,8 @@ proto::ReportUseRequest VolumeUse::BuildReport() {
   proto::ReportUseRequest request = identity_;
   const std::span<AcknowledgedRecords> records = router_.GetAcknowledgedRecords();
   for (const auto& [chunk_index, epoch] : GetWitnessRequests().TakeRequests()) {
+    // A reader may have seen that write, and it is not repeated. The merge needs the third member.
+    if (writer_.HasUnwitnessedWrite(chunk_index)) continue;
     // The writer has sent nothing to a chunk that a resize has added without its knowledge.
     if (chunk_index < records.size()) records[chunk_index].SealEpoch(epoch);
     proto::WitnessReport& report = AddWitnessReport(request, chunk_index);

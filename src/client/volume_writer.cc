@@ -64,11 +64,18 @@ std::vector<UnansweredWrite> VolumeWriter::RepeatUnansweredWrites(uint64_t chunk
   return writes;
 }
 
+bool VolumeWriter::HasUnwitnessedWrite(uint64_t chunk_index) const {
+  const auto writer = chunk_writers_.find(chunk_index);
+  return writer != chunk_writers_.end() ? writer->second.HasUnwitnessedWrite()
+                                        : unwitnessed_chunk_indexes_.contains(chunk_index);
+}
+
 absl::btree_set<uint64_t> VolumeWriter::ListUnansweredChunks() const {
-  absl::btree_set<uint64_t> indexes;
+  absl::btree_set<uint64_t> indexes = unwitnessed_chunk_indexes_;
   for (const auto& [chunk_index, writes] : abandoned_writes_) indexes.insert(chunk_index);
   for (const auto& [chunk_index, writer] : chunk_writers_) {
-    if (writer.HasSentIncompleteWrite()) indexes.insert(chunk_index);
+    if (writer.HasSentIncompleteWrite() || writer.HasUnwitnessedWrite())
+      indexes.insert(chunk_index);
   }
   return indexes;
 }
@@ -239,6 +246,7 @@ void VolumeWriter::RememberFailure(RequestId request_id, const Status& status) {
 void VolumeWriter::AbandonWrites() {
   size_checks_.CancelAll();
   for (const auto& [chunk_index, writer] : chunk_writers_) {
+    if (writer.HasUnwitnessedWrite()) unwitnessed_chunk_indexes_.insert(chunk_index);
     if (writer.HasSentIncompleteWrite())
       abandoned_writes_.emplace(chunk_index, writer.ListAbandonedWrites());
   }

@@ -34,6 +34,8 @@ class VolumeWriter final : private ChunkWriter::Listener {
   void DisableWriteCancellation() { may_cancel_writes_ = false; }
   // See ChunkWriter and AbandonedWrite.
   std::vector<UnansweredWrite> RepeatUnansweredWrites(uint64_t chunk_index);
+  // See ChunkWriter::HasUnwitnessedWrite.
+  bool HasUnwitnessedWrite(uint64_t chunk_index) const;
   // Returns the indexes of the chunks to which a write may be committed without an acknowledgment.
   absl::btree_set<uint64_t> ListUnansweredChunks() const;
 
@@ -107,6 +109,7 @@ class VolumeWriter final : private ChunkWriter::Listener {
   std::map<uint64_t, ChunkWriter> chunk_writers_;
   // By chunk index. It has each chunk that had a sent and incomplete write at the failure.
   std::map<uint64_t, std::list<AbandonedWrite>> abandoned_writes_;
+  absl::btree_set<uint64_t> unwitnessed_chunk_indexes_;  // HasUnwitnessedWrite at the failure.
   TaskGroup size_checks_;
   Task<> failure_watcher_;
 };

@@ -25,6 +25,8 @@ MergedLog MergeLogs(std::span<const LogSummary> replies, Epoch epoch) {
     }
     log.checkpoint_seq = std::max(log.checkpoint_seq, reply.checkpoint_seq);
     log.records = UniteRuns(log.records, reply.records);
+    // These replies have equal forks, unless release 0.3.0 has stored none.
+    if (log.forks.empty()) log.forks = reply.forks;
   }
   log.stable_epoch = log.merged_epoch;
   for (const LogSummary& reply : replies) {
@@ -39,6 +41,12 @@ MergedLog MergeLogs(std::span<const LogSummary> replies, Epoch epoch) {
   // R2: the log has no gap above its checkpoint.
   CLEAT_CHECK(FindGaps(log.records, log.checkpoint_seq + 1, log.last_seq, epoch).empty());
   return log;
+}
+
+HistoryFork MakeFork(const MergedLog& log, ReplicaId replica_id) {
+  const auto gap = std::ranges::find(log.records, log.epoch, &LogRun::epoch);
+  return {replica_id, log.epoch, log.merged_epoch, log.checkpoint_seq,
+          gap == log.records.end() ? log.last_seq : gap->first_seq - 1};
 }
 
 std::optional<LogSummary> ReduceDamagedLog(const LogSummary& damaged, const LogRuns& dispensable,

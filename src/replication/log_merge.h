@@ -6,6 +6,7 @@
 #include <limits>
 #include <span>
 
+#include "replication/history_fork.h"
 #include "replication/log_runs.h"
 
 namespace cleat {
@@ -19,6 +20,7 @@ struct LogSummary {
   Epoch stable_epoch = std::numeric_limits<Epoch>::max();
   // The records through it are stable, so a checkpoint may apply them. Not sent to peers.
   Seq final_seq = 0;
+  HistoryForks forks{};  // Those of the log that it has started.
 };
 
 // The log that `epoch` begins with.
@@ -32,6 +34,7 @@ struct MergedLog {
   LogRuns records;
   // The logs of this epoch and all later ones agree through `checkpoint_seq`.
   Epoch stable_epoch = merged_epoch;
+  HistoryForks forks{};
 
   // Whether the checkpoint and the records end by `last_seq`. PlanStart requires it.
   bool IsValid() const;
@@ -39,6 +42,9 @@ struct MergedLog {
 
 // `replies` are from a quorum of replicas that have sealed `epoch`.
 MergedLog MergeLogs(std::span<const LogSummary> replies, Epoch epoch);
+
+// Returns the fork of `log`, which has no added no-ops yet, for a replica outside its merge.
+HistoryFork MakeFork(const MergedLog& log, ReplicaId replica_id);
 
 // For a merge that should not depend on the replica with the log `damaged`, although one of the
 // `others` may be rolled back. Returns the reply that stands for that replica: the records that

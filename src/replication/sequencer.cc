@@ -197,6 +197,11 @@ std::optional<PrimaryWait> Sequencer::FindBlocker(const Request& request) const 
       window_.Overlaps(GetConflictRange(header))) {
     return PrimaryWait::kOverlap;
   }
+  // W6. A delayed copy of a failed write must not follow a record that excludes it: the
+  // acknowledgment of that record would not cover it (M5).
+  if (GetKey(header) < completed_below_ && !CLEAT_MUTATION("no_completed_below")) {
+    return PrimaryWait::kOverlap;
+  }
   // M5. The prefix in its acknowledgment must pass any marker, to cover the earlier writers'
   // writes.
   if (header.type == RecordType::kFence && HasUncommitted() &&
@@ -248,6 +253,7 @@ void Sequencer::Admit(Request& request) {
   window_.Insert(GetConflictRange(header));
   const bool is_new = uncommitted_by_key_.emplace(GetKey(header), GetLastSeq() + 1).second;
   CLEAT_CHECK(is_new);  // W5
+  completed_below_ = std::max(completed_below_, {header.writer_epoch, header.completed_below});
   AppendRecord(request.record, std::move(request.waiters));
 }
 

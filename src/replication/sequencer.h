@@ -134,6 +134,7 @@ class Sequencer {
   uint64_t fence_token_ = 0;     // Of the fence that raised `highest_fence_` in this epoch, if any.
   SnapshotTable snapshots_;      // Covers the admitted records.
   Seq snapshot_change_seq_ = 0;  // The last of this epoch that changed `snapshots_`.
+  RequestKey completed_below_;   // The highest among the records of this epoch.
   CommitTracker commits_;
   InFlightWindow window_;
   PooledMap<Seq, Uncommitted> uncommitted_;

@@ -36,6 +36,12 @@ std::shared_ptr<CheckpointSource> Checkpointer::GetSharedPointer() {
   return {owner_.shared_from_this(), static_cast<CheckpointSource*>(this)};
 }
 
+Floor Checkpointer::GetStablePrefix() const {
+  const ReplicaMetadata& next = metadata_.GetNext();
+  return {std::max({GetStableSeq(), next.applying_seq, next.checkpoint.seq}),
+          std::max(next.stable_epoch, writer_.GetStableEpoch())};
+}
+
 bool Checkpointer::IsAtCut() const { return !writer_.FindNextCut().IsEmpty(); }
 
 void Checkpointer::UpdateSchedule() {

@@ -22,6 +22,9 @@ class Checkpointer final : private CheckpointSource {
   // lowers it to the gap-free prefix: the new log may give the seq values above to other records.
   void SetStableSeq(Seq seq);
   Seq GetStableSeq() const;
+  // Returns the highest seq that checkpoints have applied or may apply. It became stable in the
+  // returned epoch or an earlier one.
+  Floor GetStablePrefix() const;
   // A peer still needs the records after `seq`: checkpoint them only when log space or memory runs
   // short, or on CheckpointNow. UINT64_MAX, the initial value, retains nothing.
   void SetRetainedSeq(Seq seq);

@@ -28,6 +28,9 @@ class DamageTracker {
   // Logs `record` in place of the durable record in the log that has its header. Fails
   // with kConflict if there is none. Waits for log space as RecordLog::Append does.
   Task<Status> ReplaceDamagedRecord(Record record);
+  // Sets DamageState::is_damaged and ends the checkpoints: the files and records stay as they are
+  // until the deletion.
+  void Retire(const Status& cause);
 
   // ---- Only for the store
 
@@ -47,8 +50,6 @@ class DamageTracker {
 
   // Sets DamageState::is_damaged.
   void MarkImageUnusable(const Status& cause);
-  // Also ends its checkpoints: the files and records stay as they are until the deletion.
-  void Retire(const Status& cause);
   bool IsRetired() const { return is_retired_; }
 
  private:

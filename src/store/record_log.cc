@@ -102,7 +102,7 @@ Task<Status> RecordLog::WaitForEarlierWrites() {
   co_return metadata_.CheckUsable();
 }
 
-Task<Status> RecordLog::Start(Epoch epoch, LogRuns runs, Seq last_seq) {
+Task<Status> RecordLog::Start(Epoch epoch, LogRuns runs, Seq last_seq, HistoryForks forks) {
   ReplicaMetadata& next = metadata_.GetNext();
   if (Status status = metadata_.CheckUsable(); !status.ok())
     return MakeCompletedTask(std::move(status));
@@ -122,9 +122,12 @@ Task<Status> RecordLog::Start(Epoch epoch, LogRuns runs, Seq last_seq) {
     next.started_runs = UniteRuns(ClipRuns(ListRecords(), 1, kept_seq), next.started_runs);
   }
   next.started_last_seq = last_seq;
+  next.forks = std::move(forks);
   next.overflow_seq = last_seq > next.checkpoint.seq ? std::min(next.overflow_seq, last_seq) : 0;
   return metadata_.SaveNext(/*is_requested=*/true);
 }
+
+const HistoryForks& RecordLog::GetForks() const { return metadata_.GetDurable().forks; }
 
 Task<Status> RecordLog::RaiseFloor(Floor floor) { return owner_.Detach(SaveFloor(floor)); }
 

@@ -7,6 +7,7 @@
 #include "base/callback.h"
 #include "base/task.h"
 #include "replication/floor.h"
+#include "replication/history_fork.h"
 #include "replication/log_runs.h"
 #include "replication/record.h"
 #include "replication/request_table.h"
@@ -50,7 +51,9 @@ class RecordLog {
   // Atomically sets `started_epoch` and makes `runs` the log through `last_seq`, voiding every
   // other record (R3). `runs` has no gap above the checkpoint, and its records are durable:
   // fails with kConflict otherwise.
-  Task<Status> Start(Epoch epoch, LogRuns runs, Seq last_seq);
+  Task<Status> Start(Epoch epoch, LogRuns runs, Seq last_seq, HistoryForks forks = {});
+  // Returns the `forks` of the last durable Start.
+  const HistoryForks& GetForks() const;
   // Gives up the records through `floor.seq`, without waiting for a checkpoint or a copy (P2). The
   // log then continues from there as from a checkpoint, but no later record is checkpointed until a
   // copy has reached the floor and so cleared it. Stable records move to overflow files when the

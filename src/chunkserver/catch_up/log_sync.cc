@@ -58,7 +58,7 @@ Task<Status> LogSync::StartEpoch(MergedLog log, StartOptions options) {
       co_return Status();
     } else {
       CLEAT_CO_RETURN_IF_ERROR(co_await stored.GetRecordLog().Start(
-          session_.GetEpoch(), std::move(plan.records), plan.last_seq));
+          session_.GetEpoch(), std::move(plan.records), plan.last_seq, log.forks));
     }
   }
   replica_.ResetDeclinedGrantCount();

@@ -93,6 +93,7 @@ Response<SealResponse> ServeSeal(Replica& replica, Packet<ReplicaAddress> reques
   LogSummary log = replica.SummarizeLog();
   std::string payload(ViewBytes(replica.GetLogTrust()));
   payload += ViewBytes(SealFlags{replica.GetState().IsPartial(), replica.HasStalledAsPrimary()});
+  payload += ViewArrayBytes<LogRun>(EncodeForkRuns(log.forks));
   payload += ViewArrayBytes<LogRun>(dispensable);
   if (CLEAT_MUTATION("floor_not_merged")) log.checkpoint_seq = replica.GetState().checkpoint_seq;
   co_return Packet<SealResponse>{

@@ -91,9 +91,16 @@ void Follower::HandleStart(const std::shared_ptr<Channel>& channel,
   MergedLog log{epoch_,         start.merged_epoch,  start.checkpoint_seq,
                 start.last_seq, *std::move(records), start.stable_epoch};
   const FloorTerms terms = DecodeFloorTerms(message.payload);
-  if (log.IsValid() && start.repeated_write_count <= kMaxSeq - log.last_seq &&
-      !replica_.IsFollowing(epoch_) && !ConsiderFloor(SelectOffer(replica_, message.payload)) &&
-      !sync_task_.IsRunning()) {
+  std::string_view ranges = message.payload.view();
+  if (ConsumeStruct<FloorTerms>(ranges)) log.forks = ConsumeForkRanges(ranges);
+  if (!log.IsValid() || start.repeated_write_count > kMaxSeq - log.last_seq ||
+      replica_.IsFollowing(epoch_)) {
+    return SendStatus(*channel, 0);
+  }
+  if (const Status history = replica_.CheckHistory(log); !history.ok()) {
+    // Until the other two members are in sync, their merges may need its seal reply as a witness.
+    if (start.is_urgent == 0) replica_.Retire(history);
+  } else if (!ConsiderFloor(SelectOffer(replica_, message.payload)) && !sync_task_.IsRunning()) {
     sync_task_ = StartEpoch(std::move(log), terms, start.repeated_write_count);
   }
   SendStatus(*channel, 0);

@@ -155,11 +155,13 @@ bool FollowerLink::Poll(Seq last_seq, CheckpointLimits limits, Instant now) {
   return true;
 }
 
-Buffer FollowerLink::EncodeFloorTerms(FloorTerms terms) const {
+Buffer FollowerLink::EncodeFloorTerms(FloorTerms terms, const HistoryForks& forks) const {
+  const bool lists_damage = terms.offer_beside_damage.seq != 0;
+  // A follower ignores `offer` if any range follows.
+  if (!lists_damage && !forks.empty()) terms.offer_beside_damage = terms.offer;
   std::string bytes(ViewBytes(terms));
-  if (terms.offer_beside_damage.seq != 0) {
-    bytes += ViewArrayBytes<ByteRange>(primary_.GetState().damage.GetRanges());
-  }
+  bytes += ViewArrayBytes<ByteRange>(EncodeForkRanges(forks));
+  if (lists_damage) bytes += ViewArrayBytes<ByteRange>(primary_.GetState().damage.GetRanges());
   return Buffer::CopyFrom(bytes);
 }
 

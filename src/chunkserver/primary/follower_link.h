@@ -86,7 +86,7 @@ class FollowerLink {
   // Call periodically with the primary's last seq. Returns whether a message is due: kStart if the
   // follower has not started, otherwise kProbe.
   bool Poll(Seq last_seq, CheckpointLimits limits, Instant now);
-  Buffer EncodeFloorTerms(FloorTerms terms) const;
+  Buffer EncodeFloorTerms(FloorTerms terms, const HistoryForks& forks = {}) const;
   void SendProbe(CheckpointLimits limits, bool is_urgent, FloorTerms terms);
   // Whether polling can stop until the next write.
   bool IsSettled(Seq last_seq, CheckpointLimits limits) const;

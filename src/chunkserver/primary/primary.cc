@@ -555,7 +555,7 @@ void Primary::SendStart(const FollowerLink& link, FloorTerms terms, Instant now)
                    {.body = {link.GetAddress(), replica_.GetId(), log_->merged_epoch,
                              log_->checkpoint_seq, log_->last_seq, group_.IsUrgent(link, now),
                              witness_.repeated_write_count, log_->stable_epoch},
-                    .payload = link.EncodeFloorTerms(terms),
+                    .payload = link.EncodeFloorTerms(terms, log_->forks),
                     .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(log_->records))});
 }
 

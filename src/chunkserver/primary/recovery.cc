@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <ranges>
+#include <set>
 
 #include "base/check.h"
 #include "base/test_hooks.h"
@@ -45,15 +46,12 @@ Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, 
       std::string_view payload = response->payload.view();
       const LogTrust trust = ConsumeStruct<LogTrust>(payload).value_or(LogTrust::kConfirmed);
       const SealFlags flags = ConsumeStruct<SealFlags>(payload).value_or(SealFlags());
-      round.replies.push_back({lanes,
-                               address.replica_id,
-                               {response->body.started_epoch, response->body.checkpoint_seq,
-                                *std::move(runs), response->body.stable_epoch},
-                               response->body.has_damaged_image != 0,
-                               member.support_expiry,
-                               trust,
-                               flags,
-                               DecodeRuns(payload).value_or(LogRuns())});
+      LogSummary log{response->body.started_epoch, response->body.checkpoint_seq, *std::move(runs),
+                     response->body.stable_epoch};
+      log.forks = ConsumeForkRuns(payload);
+      round.replies.push_back({lanes, address.replica_id, std::move(log),
+                               response->body.has_damaged_image != 0, member.support_expiry, trust,
+                               flags, DecodeRuns(payload).value_or(LogRuns())});
       break;
     }
     if (response.status().code() == StatusCode::kStaleEpoch) {
@@ -309,6 +307,25 @@ Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, c
   co_return std::move(round.replies);
 }
 
+// M5. Removes the forks of the replicas that have started the merged log or left the chunk. If the
+// merge `is_witnessed`, adds one for each replica that has not replied.
+void UpdateForks(MergedLog& log, const std::vector<SealReply>& replies, const Grant& grant,
+                 bool is_witnessed) {
+  const HistoryForks earlier_forks = std::exchange(log.forks, {});
+  std::set<ReplicaId> ids;
+  for (const auto* members : {&grant.members, &grant.next_members, &grant.learners}) {
+    for (const Member& member : *members) ids.insert(member.replica_id);
+  }
+  for (const ReplicaId id : ids) {
+    const auto reply = std::ranges::find(replies, id, &SealReply::replica_id);
+    if (reply != replies.end() && reply->log.started_epoch == log.merged_epoch) continue;
+    for (const HistoryFork& fork : earlier_forks) {
+      if (fork.replica_id == id) AddFork(log.forks, fork);
+    }
+    if (is_witnessed && reply == replies.end()) AddFork(log.forks, MakeFork(log, id));
+  }
+}
+
 // The remote replicas that hold the merged epoch's log, highest checkpoint first.
 std::vector<SyncSource> ListSources(std::vector<SealReply> replies, const MergedLog& log) {
   std::ranges::sort(replies, std::greater(),
@@ -382,9 +399,15 @@ Task<Result<MergedLog>> AdoptImage(Replica& replica, MergedLog log, LogSync& syn
 
 // P5. Both other members hold the log through a floor, even if they have not started the merged
 // epoch. Their later records may be void.
-std::vector<SyncSource> ListFloorHolder(const std::vector<SealReply>& replies, Floor floor) {
+std::vector<SyncSource> ListFloorHolder(const std::vector<SealReply>& replies, const MergedLog& log,
+                                        Floor floor) {
   for (const SealReply& reply : replies) {
-    if (reply.lanes && reply.log.started_epoch >= floor.epoch) {
+    const auto excludes_image = [&](const HistoryFork& fork) {
+      return fork.replica_id == reply.replica_id &&
+             fork.Excludes({reply.log.checkpoint_seq, reply.log.stable_epoch});
+    };
+    if (reply.lanes && reply.log.started_epoch >= floor.epoch &&
+        std::ranges::none_of(log.forks, excludes_image)) {
       return {{reply.lanes->GetChannel(Lane::kRepair), reply.replica_id, reply.support_expiry}};
     }
   }
@@ -469,6 +492,8 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
   if (log.merged_epoch >= epoch) {
     co_return Status(StatusCode::kStaleEpoch, "epoch {} has already been started", epoch);
   }
+  UpdateForks(log, replies, grant, /*is_witnessed=*/witness.report.has_value());
+  CLEAT_CO_RETURN_IF_ERROR(replica.CheckHistory(log));
   // A forced recovery, in this epoch or in one that the replica has missed, reuses seq values.
   // A new member may run an earlier release.
   if (!grant.required_seals.empty() || !grant.next_members.empty() ||
@@ -495,7 +520,7 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
   std::vector<SyncSource> sources = ListSources(replies, log);
   if (sources.empty() && replica.GetState().IsPartial()) {
     CLEAT_COVER("partial_primary_copied_from_older_log");
-    sources = ListFloorHolder(replies, replica.GetState().floor);
+    sources = ListFloorHolder(replies, log, replica.GetState().floor);
     // A resumed copy would make that source checkpoint its own records through the copy's target.
     CLEAT_CO_RETURN_IF_ERROR(co_await replica.ChangeImage(&BlockTransfer::AbortCopy));
   }

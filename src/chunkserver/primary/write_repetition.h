@@ -14,8 +14,8 @@ class WriteRepetition {
   WriteRepetition(Replica& replica, LogSync& sync, WitnessExchange& witness,
                   WriterEpoch min_writer_epoch);
 
-  // Appends no-ops for the seq values that the third member may have used. It would skip a new
-  // record that is below its checkpoint.
+  // Appends no-ops for the seq values that the third member may have used. Release 0.3.0 checks no
+  // HistoryFork, and would skip a new record that is below its checkpoint.
   void SkipUnwitnessedSeqs(MergedLog& log);
   // As LogSync::StartEpoch, with the writes that `log` lacks. Fails with kStaleEpoch after it has
   // refused one, or has set `lacks_records` of the witness because one cannot follow `log`.

@@ -1,10 +1,12 @@
 #include "chunkserver/shard/replica.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <deque>
 
 #include "base/check.h"
+#include "base/test_hooks.h"
 
 namespace cleat {
 namespace {
@@ -20,6 +22,12 @@ Task<> ReadRecords(RecordLog& log, const std::vector<RecordHeader>& headers) {
     }
     co_await reads.front().WaitUntilDone();
   }
+}
+
+// A checkpoint may have been taken in an epoch that never served.
+Floor RefineEpoch(Floor stable, Floor complete_prefix) {
+  if (complete_prefix.seq == 0 || complete_prefix.seq < stable.seq) return stable;
+  return {stable.seq, std::min(stable.epoch, complete_prefix.epoch)};
 }
 
 }  // namespace
@@ -87,17 +95,45 @@ Task<Status> Replica::Seal(Epoch epoch) {
 
 LogSummary Replica::SummarizeLog() const {
   const ReplicaState& state = GetState();
-  if (!state.IsPartial()) {
-    // The checkpoint may have been taken in an epoch that never served.
-    const Floor prefix = GetCompletePrefix();
-    const Epoch stable_epoch = prefix.seq != 0 && prefix.seq >= state.checkpoint_seq
-                                   ? std::min(state.stable_epoch, prefix.epoch)
-                                   : state.stable_epoch;
-    return {state.started_epoch, state.checkpoint_seq, stored_->GetRecordLog().ListRecords(),
-            stable_epoch, std::min(GetStableSeq(), state.contiguous_seq)};
+  const Floor base = state.IsPartial() ? state.floor
+                                       : RefineEpoch({state.checkpoint_seq, state.stable_epoch},
+                                                     GetCompletePrefix());
+  return {.started_epoch = state.started_epoch,
+          .checkpoint_seq = base.seq,
+          .records = GetRecordLog().ListRecords(),
+          .stable_epoch = base.epoch,
+          .final_seq = state.IsPartial() ? 0 : std::min(GetStableSeq(), state.contiguous_seq),
+          .forks = GetRecordLog().GetForks()};
+}
+
+Status Replica::CheckHistory(const MergedLog& log) {
+  // The complete prefix also covers the blocks that a repair has copied.
+  const std::array prefixes = {
+      RefineEpoch(GetCheckpointer().GetStablePrefix(), GetCompletePrefix()), GetState().floor,
+      GetCompletePrefix()};
+  for (const HistoryFork& fork : log.forks) {
+    const auto prefix =
+        std::ranges::find_if(prefixes, [&](Floor stable) { return fork.Excludes(stable); });
+    if (fork.replica_id != GetId() || prefix == prefixes.end()) continue;
+    CLEAT_COVER("replica_of_other_history_refused_start");
+    return {StatusCode::kStaleEpoch,
+            "seq {} was stable in epoch {}, but the merge of epoch {} lacks some of those records "
+            "after a rollback of another member",
+            prefix->seq, prefix->epoch, fork.epoch};
   }
-  return {state.started_epoch, state.floor.seq, stored_->GetRecordLog().ListRecords(),
-          state.floor.epoch};
+  // A member of the merge may have been told of records that it never received.
+  if (std::ranges::any_of(log.forks, [this](const HistoryFork& fork) {
+        return fork.Excludes(GetCompletePrefix());
+      })) {
+    ForgetCompletePrefix();
+  }
+  return {};
+}
+
+void Replica::Retire(const Status& cause) {
+  if (GetState().is_damaged) return;
+  stored_->GetDamageTracker().Retire(cause);
+  context_.events.on_report_changed();
 }
 
 Task<LogRuns> Replica::ListDispensableRecords() const {

@@ -40,6 +40,11 @@ class Replica {
   Task<Status> Seal(Epoch epoch);
   // A floor counts as the checkpoint (P4).
   LogSummary SummarizeLog() const;
+  // M5. Call before anything of `log` is stored. Fails with kStaleEpoch if the image has records
+  // that `log` excludes, or may get them.
+  Status CheckHistory(const MergedLog& log);
+  // Has the replica reported lost, so that the controller replaces it (M2).
+  void Retire(const Status& cause);
   // Returns the records in known damage whose payload cannot be read, unless the log shows that
   // they are committed.
   Task<LogRuns> ListDispensableRecords() const;

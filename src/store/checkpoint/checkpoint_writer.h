@@ -18,6 +18,7 @@ class CheckpointWriter {
 
   // The stable seq was last set in this epoch.
   void SetStableEpoch(Epoch epoch) { stable_epoch_ = epoch; }
+  Epoch GetStableEpoch() const { return stable_epoch_; }
   // Returns the checkpoint's table, with the deletions among the final records.
   SnapshotTable BuildSnapshotTable() const;
   // Applies those deletions ahead of their checkpoint, which may wait for an absent member, or need

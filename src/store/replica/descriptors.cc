@@ -148,6 +148,14 @@ bool ConsumeDamageFields(std::string_view& bytes, ReplicaMetadata& metadata) {
   return true;
 }
 
+bool ConsumeStartedLog(std::string_view& bytes, size_t run_count, ReplicaMetadata& metadata) {
+  if (run_count > bytes.size() / sizeof(LogRun)) return false;
+  std::string_view runs = bytes.substr(0, run_count * sizeof(LogRun));
+  bytes.remove_prefix(runs.size());
+  metadata.forks = ConsumeForkRuns(runs);
+  return ConsumeArray(runs, runs.size() / sizeof(LogRun), metadata.started_runs);
+}
+
 std::optional<Descriptor> DecodeMetadata(std::string_view bytes) {
   const auto header = ConsumeStruct<MetadataHeader>(bytes);
   if (!header || !IsValidSeq(header->checkpoint_seq)) return std::nullopt;
@@ -190,7 +198,7 @@ std::optional<Descriptor> DecodeMetadata(std::string_view bytes) {
   }
   metadata.image.has_version1_pages =
       header->bitmap_word_count != 0 && (header->flags & kHasNoVersion1Pages) == 0;
-  if (!ConsumeArray(bytes, header->run_count, metadata.started_runs) ||
+  if (!ConsumeStartedLog(bytes, header->run_count, metadata) ||
       !((header->flags & kHasImageFields) != 0
             ? ConsumeImageFields(bytes, header->bitmap_word_count, metadata.image)
             : ConsumeArray(bytes, header->bitmap_word_count, metadata.image.mapped_pages)) ||
@@ -274,6 +282,7 @@ std::string EncodeDescriptor(const ReplicaMetadata& metadata) {
       !metadata.image.mapped_pages.empty() || metadata.image.update_count != 0;
   const bool has_hints = ViewBytes(metadata.hints) != ViewBytes(ReplicaHints());
   const bool has_layer_list = metadata.layers != LayerList();
+  const LogRuns fork_runs = EncodeForkRuns(metadata.forks);
   const MetadataHeader header{
       .image_id = metadata.image_id,
       .chunk = metadata.chunk,
@@ -299,7 +308,7 @@ std::string EncodeDescriptor(const ReplicaMetadata& metadata) {
                (metadata.image.has_version1_pages ? 0 : kHasNoVersion1Pages) |
                (metadata.image.seq_bounds.empty() ? 0 : kHasSeqBounds) |
                (metadata.has_request_table_file ? kHasRequestTableFile : 0),
-      .run_count = static_cast<uint32_t>(metadata.started_runs.size()),
+      .run_count = static_cast<uint32_t>(fork_runs.size() + metadata.started_runs.size()),
       .bitmap_word_count = static_cast<uint32_t>(metadata.image.mapped_pages.size()),
       .request_table_bytes = static_cast<uint32_t>(table.size())};
   std::string bytes = EncodeStruct(DescriptorType::kMetadata, header);
@@ -308,6 +317,7 @@ std::string EncodeDescriptor(const ReplicaMetadata& metadata) {
   if (has_hints) bytes += ViewBytes(metadata.hints);
   if (!metadata.unfreed.range.empty()) bytes += ViewBytes(metadata.unfreed);
   if (metadata.image.table_id != 0) bytes += ViewBytes(metadata.image.table_id);
+  bytes += ViewArrayBytes<LogRun>(fork_runs);
   bytes += ViewArrayBytes<LogRun>(metadata.started_runs);
   if (has_image_fields) AppendImageFields(metadata.image, bytes);
   AppendGenerationRuns(metadata.image, bytes);

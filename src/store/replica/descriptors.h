@@ -9,6 +9,7 @@
 #include <string_view>
 #include <variant>
 
+#include "replication/history_fork.h"
 #include "replication/log_runs.h"
 #include "replication/record.h"
 #include "store/image/image_summary.h"
@@ -28,6 +29,7 @@ struct ReplicaMetadata {
   Epoch started_epoch = 0;
   LogRuns started_runs;  // The log through `started_last_seq`.
   Seq started_last_seq = 0;
+  HistoryForks forks;  // Those of the started log. They are encoded as the first runs.
   Checkpoint checkpoint;
   bool has_request_table_file = false;  // The checkpoint's table is then not encoded.
   Epoch stable_epoch = 0;               // See ReplicaState.

@@ -159,6 +159,149 @@ TEST_F(SlowWriterTest, FirstTimeoutAllowsForALargeWrite) {
   cluster->SetMessageFilter(nullptr);
 }
 
+// K1005. The first attempt of a write arrives after the write was cancelled, and is read.
+class CancelledWriteTest : public UnansweredWriteTest {
+ protected:
+  void SetUp() override {
+    StartCluster({}, /*cell_count=*/2, kBlockBytes);
+    volume->may_run_out_of_space = true;
+    writer = &OpenClient(AccessMode::kWriter);
+    reader = &OpenClient(AccessMode::kReader);
+    primary = &FindPrimary();
+    backups = FindBackups();
+    backups[1]->machine.LosePower();
+    SimulatedDrive& drive = backups[0]->machine.GetDrive();
+    drive.GetOptions().capacity_bytes = drive.GetUsedBytes();
+    simulation.RunFor(3s);
+    cluster->SetMessageFilter([this](const NetworkPort&, const NetworkPort&, const Message& sent) {
+      if (MatchMessage(sent, kDiscard)) return FilterAction::kDrop;
+      const bool is_first = MatchMessage(sent, kWrite) && write_count++ == 0;
+      return is_first ? FilterAction::kHold : FilterAction::kDeliver;
+    });
+    const RequestId id = writer->GetNextRequestId();
+    ASSERT_EQ(cluster->RunTask(writer->Write({0, 2})).code(), StatusCode::kNoSpace);
+    std::ignore = writer->Discard({0, 1});
+    simulation.RunFor(1100ms);
+    ASSERT_EQ(cluster->RunTask(writer->Retry(id)).code(), StatusCode::kCancelled);
+    drive.GetOptions().capacity_bytes = DriveOptions().capacity_bytes;
+    simulation.RunFor(1s);
+    const DriveSnapshot snapshot = drive.TakeSnapshot();
+    const std::vector<std::string> old_contents = *cluster->RunTask(reader->ReadAll());
+    simulation.GetNetwork().ReleaseHeldMessages();
+    simulation.RunFor(5ms);
+    ASSERT_TRUE(*cluster->RunTask(reader->ReadAll()) != old_contents);
+    primary->process->Pause();
+    backups[0]->machine.LosePower();
+    backups[0]->ReplaceDisk(snapshot);
+    cluster->GetReplicaMonitor().ForgetReplicas(ComputeNodeId(backups[0]->GetName()));
+    cluster->GetMonitor().ObserveRollback();
+    cluster->SetMessageFilter(nullptr);
+  }
+
+  size_t write_count = 0;
+};
+
+TEST_F(CancelledWriteTest, StaysOnceItHasBeenRead) {
+  simulation.Schedule(15s, [this] { primary->process->Resume(); });
+  for (Node* backup : backups) cluster->StartNode(*backup);
+  // The history checker knows that the discard covers only the first cell.
+  ASSERT_TRUE(IsOk(cluster->RunTask(reader->ReadAll()).status()))
+      << cluster->GetVerdict().GetViolation();
+  CheckContents();
+}
+
+// K1005. Only the old primary has three writes, in its image. Their writer has closed without an
+// answer, and an operator has ended the wait for that member. A new writer reuses their seq values.
+class ReturningMemberTest : public ScenarioTest {
+ protected:
+  void SetUp() override {
+    StartCluster({}, /*cell_count=*/4, kBlockBytes);
+    RecordedClient& first_writer = OpenClient(AccessMode::kWriter);
+    primary = &FindPrimary();
+    backups = FindBackups();
+    simulation.RunFor(2s);
+    for (Node* backup : backups) disks.push_back(backup->machine.GetDrive().TakeSnapshot());
+    cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& sent) {
+      return MatchResponse(sent, kWrite) ? FilterAction::kDrop : FilterAction::kDeliver;
+    });
+    for (size_t cell = 0; cell < 3; ++cell) std::ignore = first_writer.Write({cell, cell + 1});
+    simulation.RunFor(5ms);
+    for (Node* backup : backups) backup->machine.LosePower();
+    simulation.RunFor(10s);
+    primary->machine.LosePower();
+    first_writer.Close();
+    cluster->SetMessageFilter(nullptr);
+  }
+
+  void RollBackBackups() {
+    for (size_t index = 0; index < backups.size(); ++index) {
+      backups[index]->ReplaceDisk(disks[index]);
+      cluster->GetReplicaMonitor().ForgetReplicas(ComputeNodeId(backups[index]->GetName()));
+    }
+    cluster->GetMonitor().ObserveRollback();
+  }
+
+  void WriteWithoutOldPrimary() {
+    for (Node* backup : backups) cluster->StartNode(*backup);
+    simulation.RunFor(5s);
+    ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().RemoveNode(primary->GetName())).status()));
+    simulation.RunFor(15s);
+    writer = &OpenClient(AccessMode::kWriter);
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer->Write({3, 4}))));
+  }
+
+  // Each restart ends an epoch, and takes the member's forks from its disk.
+  void RestartBackups(size_t round_count) {
+    for (size_t round = 0; round < round_count; ++round) {
+      for (Node* backup : backups) backup->machine.LosePower();
+      simulation.RunFor(1s);
+      for (Node* backup : backups) cluster->StartNode(*backup);
+      ASSERT_TRUE(IsOk(cluster->RunTask(writer->Write({2, 3}))));
+    }
+  }
+
+  // Returns whether it is still the same replica.
+  bool RejoinOldPrimary() {
+    const std::string name = primary->GetName();
+    const Task<ChunkRecord> change = WaitForLearner();
+    cluster->StartNode(*primary);
+    EXPECT_TRUE(IsOk(cluster->RunTask(GetAdministrator().SetDraining(name, false)).status()));
+    CheckContents();
+    return !change.IsDone();
+  }
+
+  Task<ChunkRecord> WaitForLearner() {
+    while (true) {
+      const ChunkRecord record = co_await cluster->WaitForChunkRecord();
+      if (record.HasLearner()) co_return record;
+    }
+  }
+
+  RecordedClient* writer = nullptr;
+  Node* primary = nullptr;
+  std::vector<Node*> backups;
+  std::vector<DriveSnapshot> disks;
+};
+
+TEST_F(ReturningMemberTest, SkipsNoAcknowledgedWrite) {
+  RollBackBackups();
+  WriteWithoutOldPrimary();
+  EXPECT_FALSE(RejoinOldPrimary());
+}
+
+TEST_F(ReturningMemberTest, SkipsNoAcknowledgedWriteAfterFurtherMerges) {
+  RollBackBackups();
+  WriteWithoutOldPrimary();
+  RestartBackups(6);
+  EXPECT_FALSE(RejoinOldPrimary());
+}
+
+TEST_F(ReturningMemberTest, KeepsItsReplicaWithoutARollback) {
+  WriteWithoutOldPrimary();
+  RestartBackups(6);
+  EXPECT_TRUE(RejoinOldPrimary());
+}
+
 // K1000. The writer repeats an earlier write first, which the old primary has never received.
 class CheckpointedWriteTest : public ScenarioTest {};
 
@@ -194,9 +337,8 @@ TEST_F(CheckpointedWriteTest, OldPrimarySkipsNoLaterRecord) {
   CheckContents();
 }
 
-// K1006, which tests/simulation/open_bugs.txt runs as an expected failure.
-// Only the old primary keeps a cut that the leader has not heard of.
-TEST_F(CheckpointedWriteTest, DISABLED_OldPrimaryKeepsNoEarlierCut) {
+// K1006. Only the old primary keeps a cut that the leader has not heard of.
+TEST_F(CheckpointedWriteTest, OldPrimaryKeepsNoEarlierCut) {
   StartCluster({}, /*cell_count=*/4, kBlockBytes);
   RecordedClient& writer = OpenClient(AccessMode::kWriter);
   SnapshotWorkload snapshots(*cluster, *volume);

@@ -106,6 +106,25 @@ TEST_F(WitnessReportTest, FencedWriterListsAWriteThatLacksSpaceAndItsDependent) 
   EXPECT_THAT(RequestReport(), ElementsAre(1, 2));
 }
 
+// K1005. The first attempt may still commit.
+TEST_F(WitnessReportTest, FailedWriteWithholdsTheReportUntilALaterWriteIsAcknowledged) {
+  std::ignore = Write({0, 10});
+  std::ignore = Write({10, 10});
+  DeliverMessages();
+  Answer(1, Status(StatusCode::kUnavailable));
+  simulation.RunFor(200ms);
+  Answer(1, Status(StatusCode::kTooLarge));
+  Answer(2, Status());  // Its record does not exclude write 1.
+  is_report_requested = true;
+  simulation.RunFor(10s);
+  EXPECT_FALSE(is_report_requested);
+  EXPECT_EQ(listed_ids, std::nullopt);
+  std::ignore = Write({0, 10});
+  DeliverMessages();
+  Answer(3, Status());
+  EXPECT_THAT(RequestReport(), IsEmpty());
+}
+
 TEST_F(WitnessReportTest, OmitsAWriteWhoseOnlyAttemptWasRefused) {
   std::ignore = Write({0, 10});
   DeliverMessages();

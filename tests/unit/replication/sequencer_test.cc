@@ -74,6 +74,15 @@ class SequencerTest : public ::testing::Test, public Sequencer::Host {
   Sequencer sequencer{*this, budget, 1, 0, RequestTable(1)};
 };
 
+// K1005. The acknowledgment of write 2 would not cover a later record of write 1.
+TEST_F(SequencerTest, DelayedCopyDoesNotFollowARecordThatExcludesIt) {
+  SubmitWrite(2, {10, 10}, {}, /*completed_below=*/2);
+  SubmitWrite(1, {0, 10});
+  CommitOnBackups(1);
+  EXPECT_THAT(replicated, ElementsAre(2));
+  EXPECT_EQ(results[1].size(), 1);
+}
+
 // K500.
 TEST_F(SequencerTest, WriterMakesOneCutAheadOfTheController) {
   for (const SnapshotId id : {SnapshotId{100}, SnapshotId{200}}) {
