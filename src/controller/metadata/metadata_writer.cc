@@ -86,8 +86,8 @@ Task<> MetadataWriter::WriteNode(proto::NodeRecord record) {
   return Submit(std::move(change));
 }
 
-Task<> MetadataWriter::WriteVolume(proto::VolumeRecord record) {
-  MetadataChange change;
+Task<> MetadataWriter::WriteVolume(proto::VolumeRecord record, bool is_barrier) {
+  MetadataChange change{.is_barrier = is_barrier};
   AddVolumeWrite(change, std::move(record));
   return Submit(std::move(change));
 }

@@ -15,7 +15,8 @@ class MetadataWriter {
   // that loses the grant without having released it.
   void WriteChunk(ChunkState& chunk, const ChunkRecord& record, NodeState* deposed = nullptr);
   Task<> WriteNode(proto::NodeRecord record);
-  Task<> WriteVolume(proto::VolumeRecord record);
+  // See MetadataChange for `is_barrier`.
+  Task<> WriteVolume(proto::VolumeRecord record, bool is_barrier = false);
 
   // These require the `write_lock` of the singleton record until they complete.
   Task<> WriteCluster(proto::ClusterRecord record);

@@ -43,7 +43,7 @@ Task<> TransactionQueue::StartBatches() {
 bool TransactionQueue::CanStartBatch() const {
   if (waiting_.empty() || in_flight_.size() == kMaxBatchesInFlight) return false;
   return in_flight_.empty() ||
-         (waiting_.front().deletions.empty() && !in_flight_.back().has_deletions);
+         (waiting_.front().deletions.empty() && !in_flight_.back().blocks_later_batches);
 }
 
 TransactionQueue::Batch TransactionQueue::StartBatch() {
@@ -65,11 +65,11 @@ TransactionQueue::Batch TransactionQueue::StartBatch() {
       transaction.comparisons.push_back({write.key, write.expected_revision});
       transaction.puts.push_back({std::move(write.key), write.encode(batch.version)});
     }
+    batch.blocks_later_batches |= change.is_barrier || !change.deletions.empty();
     std::ranges::move(change.deletions, std::back_inserter(transaction.deletions));
     batch.changes.push_back(std::move(change));
   }
   batch.first_key = transaction.puts.front().key;
-  batch.has_deletions = !transaction.deletions.empty();
   batch.result = CommitWithRetry(std::move(transaction));
   return batch;
 }

@@ -22,14 +22,15 @@ struct MetadataChange {
   std::vector<KeyWrite> writes;
   std::vector<DeleteRange> deletions;
   Callback<void(uint64_t version, Revision revision)> on_committed;
+  bool is_barrier = false;  // No change that is submitted later commits without this one.
 };
 
 // Batches the leader's changes into transactions, several of which run at a time.
 //
 // Each transaction has the next metadata version, and `on_committed` runs in version order. A
 // change either commits or the leadership ends: unknown outcomes are resolved here. Pending changes
-// must have disjoint keys, which also bounds the queue, and must not depend on each other, because
-// a crash may leave any subset of them committed. Not thread-safe.
+// must have disjoint keys, which also bounds the queue, and must not depend on each other, except
+// on a barrier, because a crash may leave any subset of them committed. Not thread-safe.
 class TransactionQueue {
  public:
   TransactionQueue(Runtime& runtime, MetadataStore& store, Leadership& leadership,
@@ -53,7 +54,7 @@ class TransactionQueue {
     uint64_t version = 0;
     std::vector<MetadataChange> changes;
     std::string first_key;
-    bool has_deletions = false;
+    bool blocks_later_batches = false;
     Task<Result<Revision>> result;
   };
 

@@ -1,7 +1,6 @@
 #include "controller/restore/forced_recovery.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
@@ -145,11 +144,14 @@ void FenceOtherChunks(LeaderContext& context, VolumeState& volume,
       FenceWriters(context, chunk);
     }
   }
-  // For the chunks that a resize adds.
-  proto::VolumeRecord record = volume.record;
-  record.set_writer_epoch(record.writer_epoch() + 1);
+}
+
+// X9. `record` lacks the lost snapshots, so no chunk's change may commit without it.
+void StoreRecoveredVolume(LeaderContext& context, proto::VolumeRecord record,
+                          const absl::btree_map<uint64_t, Recovery>& recoveries) {
+  record.set_writer_epoch(record.writer_epoch() + 1);  // F4, for the chunks that a resize adds.
   for (const auto& [index, recovery] : recoveries) ClearFinalAcknowledgments(record, index);
-  std::ignore = context.writer.WriteVolume(std::move(record));
+  std::ignore = context.writer.WriteVolume(std::move(record), /*is_barrier=*/true);
 }
 
 void SetRefusal(const NodeState& blocking_node, std::string_view obstacle,
@@ -209,13 +211,12 @@ bool MayHaveSnapshots(const ClusterState& state, const VolumeState& volume) {
   return volume.record.snapshot_id() != 0 || IsRestored(state, volume);
 }
 
-// X9. Lists the snapshots after `intact_id` in `plan`. Returns the volume's record without them, if
-// that differs. `reported` has the snapshots that restored metadata lacks.
-std::optional<proto::VolumeRecord> PlanSnapshotLoss(const ClusterState& state,
-                                                    const VolumeState& volume, SnapshotId intact_id,
-                                                    const SnapshotTable& reported,
-                                                    proto::ForcedRecoveryPlan& plan) {
-  if (!MayHaveSnapshots(state, volume)) return std::nullopt;
+// X9. Lists the snapshots after `intact_id` in `plan`. Returns the volume's record without them.
+// `reported` has the snapshots that restored metadata lacks.
+proto::VolumeRecord PlanSnapshotLoss(const ClusterState& state, const VolumeState& volume,
+                                     SnapshotId intact_id, const SnapshotTable& reported,
+                                     proto::ForcedRecoveryPlan& plan) {
+  if (!MayHaveSnapshots(state, volume)) return volume.record;
   proto::VolumeRecord record = volume.record;
   // The IDs that restored metadata lacks are below its restore version, and later ones are not.
   IdSet lost_ids;
@@ -224,7 +225,7 @@ std::optional<proto::VolumeRecord> PlanSnapshotLoss(const ClusterState& state,
       std::max(record.snapshot_id() + 1,
                IsRestored(state, volume) ? state.cluster.record.restore_version() : 0));
   const bool has_new_lost_ids = AddLostSnapshots(record, lost_ids);
-  if (!RemoveSnapshotsAfter(record, intact_id) && !has_new_lost_ids) return std::nullopt;
+  if (!RemoveSnapshotsAfter(record, intact_id) && !has_new_lost_ids) return record;
   for (const proto::Snapshot& snapshot : volume.record.snapshots()) {
     if (FindSnapshot(record, snapshot.name()) != nullptr) continue;
     plan.add_lost_snapshots(snapshot.name());
@@ -259,8 +260,6 @@ struct Prerequisites {
   IdSet lost_snapshot_ids;
   absl::btree_set<NodeId> saved_sources;    // They have saved those.
   absl::btree_set<NodeId> unsaved_sources;  // The running sources that have not.
-  // It deletes the snapshots, so it follows every wait for a node.
-  std::optional<proto::VolumeRecord> record;
   bool has_changed_chunks = false;
 };
 
@@ -312,8 +311,8 @@ Status CheckMergeSourcesAreRunning(const ChunkState& chunk, uint8_t lost_index) 
   return {};
 }
 
-// With no `chunk_indexes`, only lists the chunks. If it sets `record` or `unsaved_sources` of
-// `required`, it has changed nothing: the caller must store those first.
+// With no `chunk_indexes`, only lists the chunks. If it sets `required.unsaved_sources`, it has
+// changed nothing: those must save the summary first.
 Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreVerifier& verifier,
                                                 VolumeState& volume,
                                                 const proto::ForceRecoveryRequest& request,
@@ -406,17 +405,16 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
     return Status(StatusCode::kUnavailable, "a chunk of volume {} is being changed",
                   request.name());
   }
-  const IdSet lost_ids((record ? *record : volume.record).lost_snapshot_ids());
+  const IdSet lost_ids(record.lost_snapshot_ids());
   if (std::exchange(required.lost_snapshot_ids, lost_ids) != lost_ids)
     required.saved_sources.clear();
   if (lost_ids != IdSet()) {
     required.unsaved_sources = ListUnsavedSources(recoveries, required.saved_sources);
     if (!required.unsaved_sources.empty()) return plan;
   }
-  required.record = std::move(record);
-  if (required.record) return plan;
   required.has_changed_chunks = true;
-  // Nothing fails from here on, so a refusal has changed no chunk.
+  // Nothing fails from here on, so a refusal has changed no chunk and deleted no snapshot.
+  StoreRecoveredVolume(context, std::move(record), recoveries);
   FenceOtherChunks(context, volume, recoveries);
   for (const auto& [index, recovery] : recoveries) RecoverChunk(context, recovery);
   return plan;
@@ -471,27 +469,16 @@ Task<Result<proto::ForcedRecoveryPlan>> ForceRecovery(LeaderContext& context,
     if (announcement->second != IdSet()) context.state.NoteSummaryChange(SummaryChange::kUrgent);
     announcements.erase(announcement);
   };
-  std::string deleted_names;
-  while (required.record || !required.unsaved_sources.empty()) {
-    if (required.record) {
-      deleted_names = fmt::to_string(fmt::join(plan->lost_snapshots(), ", "));
-      co_await context.writer.WriteVolume(*std::exchange(required.record, std::nullopt));
-    } else {
-      announcement->second = required.lost_snapshot_ids;
-      CLEAT_CO_RETURN_IF_ERROR(
-          co_await SaveSummaryOnNodes(context, summaries, required.unsaved_sources));
-      required.saved_sources.merge(std::exchange(required.unsaved_sources, {}));
-    }
+  while (!required.unsaved_sources.empty()) {
+    announcement->second = required.lost_snapshot_ids;
+    CLEAT_CO_RETURN_IF_ERROR(
+        co_await SaveSummaryOnNodes(context, summaries, required.unsaved_sources));
+    required.saved_sources.merge(std::exchange(required.unsaved_sources, {}));
     CLEAT_CO_ASSIGN_OR_RETURN(volume, FindWritableVolume(context, request.name()));
     if (volume->GetId() != id) co_return Status(StatusCode::kNotFound, "the volume was deleted");
     plan = RecoverChunks(context, verifier, *volume, request, scope, survey, required);
-    if (plan.ok() && !required.has_changed_chunks && !required.record &&
-        required.unsaved_sources.empty()) {
+    if (plan.ok() && !required.has_changed_chunks && required.unsaved_sources.empty()) {
       plan = Status(StatusCode::kConflict, "no chunk was changed: they need no recovery any more");
-    }
-    if (!plan.ok() && !deleted_names.empty()) {
-      co_return plan.status().WithContext(
-          fmt::format("snapshots {} were already deleted", deleted_names));
     }
   }
   for (; volume != nullptr && volume->pending_chunk_write_count > 0;

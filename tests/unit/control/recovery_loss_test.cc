@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "client/snapshot_requests.h"
+#include "controller/metadata/metadata_keys.h"
 #include "rpc/heartbeat_methods.h"
 #include "rpc/snapshot_methods.h"
 #include "simulation/harness/message_decoding.h"
@@ -82,6 +83,39 @@ class RecoveryLossTest : public RestoreTest {
     request.add_chunk_indexes(0);
     return request;
   }
+
+  // Only the lost disks of node1 and node2 have the snapshot `name`. Returns a request that accepts
+  // its loss, and those disks.
+  std::pair<proto::ForceRecoveryRequest, std::vector<DriveSnapshot>> LoseDisksWithSnapshot(
+      const std::string& name) {
+    nodes_[0].machine->LosePower();
+    WriteAndCreateSnapshot(name);
+    std::vector<DriveSnapshot> disks;
+    for (const size_t index : {1, 2}) {
+      nodes_[index].machine->LosePower();
+      disks.push_back(nodes_[index].machine->GetDrive().TakeSnapshot());
+    }
+    LoseTwoDisks();
+    proto::ForceRecoveryRequest request;
+    request.set_name("v");
+    const proto::ForcedRecoveryPlan plan = *Call(kForceRecovery, request);
+    EXPECT_THAT(plan.lost_snapshots(), ElementsAre(name));
+    request = MakeRequest();
+    *request.mutable_accepted_snapshot_ids() = plan.lost_snapshot_ids();
+    return {request, disks};
+  }
+
+  // node0 saves the next summary, but the leader hears nothing of it afterwards.
+  void DropHeartbeatsAfterSummary() {
+    simulation_.GetNetwork().SetFilter([has_summary = false](const auto& from, const auto& to,
+                                                             const Message& sent) mutable {
+      const auto response = MatchResponse(sent, kHeartbeat);
+      has_summary |= to.machine == "node0" && response && !response->body.cluster_summary().empty();
+      const bool is_dropped =
+          has_summary && from.machine == "node0" && MatchMessage(sent, kHeartbeat);
+      return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+    });
+  }
 };
 
 // K680. The parameter is whether the backup lists the snapshots.
@@ -114,34 +148,54 @@ TEST_F(RecoveryLossTest, SurvivorOfAnEarlierEpochKeepsTheSnapshotsInItsLog) {
   EXPECT_THAT(ReadSnapshots(), ElementsAre("mon"));
 }
 
+// K1008. The leader dies as it deletes the snapshot.
+TEST_F(RecoveryLossTest, SnapshotIsDeletedOnlyTogetherWithTheRecovery) {
+  StartWithVolume(3, 3);
+  const proto::ForceRecoveryRequest request = LoseDisksWithSnapshot("mon").first;
+  bool is_stored = false;
+  etcds_.back().SetCommitObserver([&](const Transaction& transaction) {
+    is_stored |= std::ranges::any_of(
+        transaction.puts, [](const Put& put) { return put.key.starts_with(kVolumeKeyPrefix); });
+  });
+  {
+    const auto call = administrator_->controllers.CallOnce(kForceRecovery, request, 30s);
+    ASSERT_TRUE(simulation_.RunUntil([&] { return is_stored; }, 30s));
+  }
+  etcds_.back().SetCommitObserver(nullptr);
+  for (TestController& controller : controllers_) controller.machine->LosePower();
+  for (size_t index = 0; index < controllers_.size(); ++index) StartController(index);
+  ASSERT_TRUE(WaitUntilHealthy()) << "the snapshot was deleted, and the chunk was not recovered";
+  EXPECT_THAT(ReadSnapshots(), IsEmpty());
+}
+
+// K1008, which tests/simulation/open_bugs.txt runs as an expected failure.
+TEST_F(RecoveryLossTest, DISABLED_RestoreKeepsSnapshotsOfRefusedRecovery) {
+  StartWithVolume(3, 3);
+  const auto [request, disks] = LoseDisksWithSnapshot("mon");
+  DropHeartbeatsAfterSummary();
+  ASSERT_FALSE(Call(kForceRecovery, request).ok());
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  simulation_.GetNetwork().SetFilter(nullptr);
+  for (const size_t index : {1, 2}) {
+    nodes_[index].ReplaceDisk(disks[index - 1]);
+    StartNode(nodes_[index]);
+  }
+  simulation_.RunFor(15s);
+  proto::RestoreRequest backup = BackUp();
+  backup.set_overwrite(true);
+  ASSERT_TRUE(Restore(backup).ok());
+  StartNode(nodes_[0]);
+  ASSERT_TRUE(WaitUntilHealthy());
+  EXPECT_THAT(ReadSnapshots(), ElementsAre("mon")) << "the restore deleted the snapshot";
+}
+
 // K681.
 // K954. The second time, the metadata is restored, so its leader reads the nodes' summaries.
 TEST_F(RecoveryLossTest, RefusedRecoveryDeletesNoSnapshot) {
   StartWithVolume(3, 3);
   for (const std::string text : {"mon", "tue"}) {
-    nodes_[0].machine->LosePower();
-    WriteAndCreateSnapshot(text);
-    std::vector<DriveSnapshot> disks;
-    for (const size_t index : {1, 2}) {
-      nodes_[index].machine->LosePower();
-      disks.push_back(nodes_[index].machine->GetDrive().TakeSnapshot());
-    }
-    LoseTwoDisks();
-    proto::ForceRecoveryRequest request;
-    request.set_name("v");
-    const proto::ForcedRecoveryPlan plan = *Call(kForceRecovery, request);
-    ASSERT_THAT(plan.lost_snapshots(), ElementsAre(text));
-    request = MakeRequest();
-    *request.mutable_accepted_snapshot_ids() = plan.lost_snapshot_ids();
-    // The source saves the summary, but the leader hears nothing of it afterwards.
-    bool has_summary = false;
-    simulation_.GetNetwork().SetFilter([&](const auto& from, const auto& to, const Message& sent) {
-      const auto response = MatchResponse(sent, kHeartbeat);
-      has_summary |= to.machine == "node0" && response && !response->body.cluster_summary().empty();
-      const bool is_dropped =
-          has_summary && from.machine == "node0" && MatchMessage(sent, kHeartbeat);
-      return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
-    });
+    const auto [request, disks] = LoseDisksWithSnapshot(text);
+    DropHeartbeatsAfterSummary();
     EXPECT_FALSE(Call(kForceRecovery, request).ok());
     simulation_.GetNetwork().SetFilter(nullptr);
     for (TestNode& node : nodes_) node.machine->LosePower();
