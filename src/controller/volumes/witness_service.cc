@@ -388,10 +388,15 @@ void ClearFinalAcknowledgments(proto::VolumeRecord& volume, uint64_t chunk_index
 std::vector<std::string> DescribeWitnessWaits(const ClusterState& state) {
   absl::btree_map<std::string, uint64_t> chunk_counts;
   for (const auto& [name, volume] : state.GetVolumesByName()) {
-    if (volume->health_counts[static_cast<size_t>(ChunkHealth::kUnavailable)] == 0) continue;
+    // A chunk counts as unverified until it has served after a restore.
+    constexpr std::array kWaitingStates = {ChunkHealth::kUnavailable, ChunkHealth::kUnverified};
+    const auto has_chunks = [&counts = volume->health_counts](ChunkHealth health) {
+      return counts[static_cast<size_t>(health)] > 0;
+    };
+    if (std::ranges::none_of(kWaitingStates, has_chunks)) continue;
     for (const ChunkState& chunk : volume->chunks) {
       const std::optional<uint8_t> absent_index = FindAbsentIndex(chunk);
-      if (absent_index && chunk.health == ChunkHealth::kUnavailable) {
+      if (absent_index && std::ranges::count(kWaitingStates, chunk.health) > 0) {
         ++chunk_counts[DescribeWitnessWait(*volume, chunk, *absent_index)];
       }
     }

@@ -227,8 +227,6 @@ Task<Status> AbandonLostMembers(FaultContext& context, std::string volume_name) 
   Administrator& administrator = context.cluster.GetAdministrator();
   proto::ForceRecoveryRequest request;
   request.set_name(volume_name);
-  // A damaged drive may have lost the records that would explain its replicas after a restore.
-  if (context.damaged_node != nullptr) request.add_discarded_nodes(context.damaged_node->GetName());
   CLEAT_CO_ASSIGN_OR_RETURN(const auto plan, co_await administrator.Call(kForceMerge, request));
   request.set_volume_id(plan.volume_id());
   AcceptSnapshotLoss(context, plan, request);
@@ -249,8 +247,9 @@ Task<> AbandonLostWitnesses(FaultContext& context) {
     const auto status = co_await context.cluster.GetAdministrator().Call(kGetClusterStatus, {});
     const std::string text = status.ok() ? status->DebugString() : "";
     if (std::smatch match; std::regex_search(text, match, advice)) {
-      // A running writer is a witness, so the chunk must serve without a command.
-      const bool has_witness = match[1] == context.volume.name &&
+      // A running writer is a witness, so the chunk must serve without a command. After a restore,
+      // it is none until it has written there (K651).
+      const bool has_witness = match[1] == context.volume.name && !context.restore.IsDone() &&
                                context.workload.FindWriter() != nullptr &&
                                !context.workload.HasLostLastWriter();
       if (has_witness) continue;

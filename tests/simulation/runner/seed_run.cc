@@ -306,18 +306,36 @@ class SeedRun {
     return {};
   }
 
-  // A forced recovery needs three racks, and a damaged store keeps its node from registering.
-  void ReplaceDamagedDrive() {
-    Node* node = faults_->damaged_node;
-    if (node == nullptr || node->is_ready) return;
-    KillNode(*faults_, *node);
-    node->ReplaceDisk();
-    faults_->RestartNode(*node);
+  // Empty if no leader answers.
+  std::string GetStatusText() {
+    const auto status = cluster_.RunTask(administrator_.Call(kGetClusterStatus, {}));
+    return status.ok() ? status->DebugString() : "";
   }
 
-  bool IsStartingOnIntactDisk(const std::string& node_name) {
-    const Node* node = cluster_.FindNode(node_name);
-    return !node->is_ready && node != faults_->damaged_node;
+  // Returns the node that the first group of `pattern` matches in `status_text`, or null.
+  Node* FindNamedNode(const std::string& status_text, const char* pattern) {
+    std::smatch match;
+    return std::regex_search(status_text, match, std::regex(pattern))
+               ? cluster_.FindNode(match[1].str())
+               : nullptr;
+  }
+
+  Status EmptyDataDirectory(Node& node) {
+    if (&node != faults_->damaged_node) {
+      return {StatusCode::kCorruptData, "the status advises to empty the intact drive of node {}",
+              node.GetName()};
+    }
+    KillNode(*faults_, node);
+    node.ReplaceDisk();
+    faults_->RestartNode(node);
+    return {};
+  }
+
+  // Whether its process has not printed "ready", and the status gives no damage as the reason.
+  bool IsStarting(const std::string& node_name, const std::string& status_text) {
+    return !cluster_.FindNode(node_name)->is_ready &&
+           status_text.find(fmt::format("node {} has a damaged store", node_name)) ==
+               std::string::npos;
   }
 
   // Restored chunks also wait if several nodes have new disks, or if they lack replicas. Every node
@@ -328,8 +346,8 @@ class SeedRun {
         "lost its replica on node ([a-z0-9/]+),[^`]*`cleat volume force-recover ([a-z0-9-]+)");
     const std::regex deletion_advice(
         "((temporary|recovered)-[0-9a-f]+)( was deleted| has fewer|[^()]*[)] have lost)");
-    const Duration deadline = simulation_.GetTime() + kVerificationTimeout;
-    while (simulation_.GetTime() < deadline) {
+    // A command may wait for an earlier one, so only the time between the commands counts.
+    for (Duration idle_time{}; idle_time < kVerificationTimeout; idle_time += 1s) {
       const auto status = cluster_.RunTask(administrator_.Call(kGetClusterStatus, {}));
       const std::string text = status.ok() ? status->DebugString() : "";
       // The leader that has replaced the metadata reports on the old chunks until it resigns.
@@ -343,8 +361,7 @@ class SeedRun {
         request.set_name(match[1]);
         request.set_force(true);
         std::ignore = cluster_.RunTask(administrator_.Call(kDeleteVolume, request));
-      } else if (std::regex_search(text, match, recovery_advice) &&
-                 !IsStartingOnIntactDisk(match[1])) {
+      } else if (std::regex_search(text, match, recovery_advice) && !IsStarting(match[1], text)) {
         if (faults_->damage_count == 0 && !faults_->has_removed_node) {
           return {StatusCode::kCorruptData, "node {} lost a replica without damage or a removal",
                   match[1].str()};
@@ -360,7 +377,10 @@ class SeedRun {
         CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
       } else if (lacks_replicas) {
         CLEAT_COVER("operator_recovered_restored_chunk");
-        ReplaceDamagedDrive();
+        // A forced recovery needs three racks, and a damaged store keeps its node from registering.
+        if (Node* node = FindNamedNode(text, "node (\\S+) has a damaged store")) {
+          CLEAT_RETURN_IF_ERROR(EmptyDataDirectory(*node));
+        }
         CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
         AuditForcedRecoveries(cluster_, *volume_);
         forced_recoveries_ = ForceRecoveries(*faults_);
@@ -372,20 +392,15 @@ class SeedRun {
 
   // A damaged drive may have lost the records that would explain its replicas after a restore.
   Status GiveUpRetainedReplicas() {
-    Node* node = faults_->damaged_node;
-    if (node == nullptr || !RunFor(5s)) return {};
-    const auto status = cluster_.RunTask(administrator_.Call(kGetClusterStatus, {}));
-    const std::regex advice(
-        fmt::format("node {} (started too late|has a damaged.*it is emptied)", node->GetName()));
-    if (!status.ok() || !std::regex_search(status->DebugString(), advice)) return {};
+    if (!RunFor(5s)) return {};
+    Node* node = FindNamedNode(GetStatusText(),
+                               "node (\\S+) (started too late|has a damaged.*it is emptied)");
+    if (node == nullptr) return {};
     CLEAT_COVER("operator_gave_up_retained_replicas");
     AuditDurability(cluster_, *volume_, node);
     // Its chunks may not become healthy before, so only the replicas in sync are compared.
     CLEAT_RETURN_IF_ERROR(CheckReplicas(/*skips_lagging_members=*/true));
-    KillNode(*faults_, *node);
-    node->ReplaceDisk();
-    faults_->RestartNode(*node);
-    return {};
+    return EmptyDataDirectory(*node);
   }
 
   // Drains, removals and restores together can leave fewer than three racks in service.

@@ -218,6 +218,23 @@ TEST_F(HiddenForkRestoreTest, ReplacementOfTheOldMembersDeletesNoLateReplica) {
                                               HasSubstr("node1-next started too late")));
 }
 
+// K924. Two members have restarted before the backup, and have not been in a merge since.
+TEST_F(RestoreTest, StatusNamesTheForcedRecoveryOfARestoredChunkWithoutWitness) {
+  StartWithVolume(3, 3);
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  CutLink("node0", "node1");
+  for (const size_t index : {0, 1}) StartNode(nodes_[index]);
+  simulation_.RunFor(5s);
+  const proto::RestoreRequest backup = BackUp();
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  simulation_.GetNetwork().HealAllPartitions();
+  nodes_[2].machine->GetDrive().FindFile("shard-0.log")->Truncate(0);
+  StartNode(nodes_[2]);
+  ASSERT_NO_FATAL_FAILURE(AbandonLostMember());
+  EXPECT_TRUE(EachChunkContains("old"));
+}
+
 TEST_F(RestoreTest, MergeOfTheOldMembersIsRefusedWhileALaterHistoryIsRetained) {
   StartWithVolume(3, 3);
   const proto::RestoreRequest backup = BackUp();
