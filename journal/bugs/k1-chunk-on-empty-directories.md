@@ -110,5 +110,4 @@ because the restored record lacks its token (`NodeThatMissedItsFirstRegistration
 **Tests.** `StaleCopyIsRefusedAndTheDiskReturnsWithoutCommand`, `StaleCopyWithoutLogIsRefused` and `test_stale_copies_under_mount_points_hide_write`. Every other test with a rollback now runs the command when it is refused.
 
 **K335 and K336** were reports on this refusal. A chunkserver of 0.2.0 on a rolled-back disk exits with the refusal, which names an outdated directory, and is rebuilt after `cleat node replace-disk` (one run).
-That is the intended behavior. K336 was a node that did not join beside one of three controllers. An empty directory names no cluster, so the node waits until a majority confirms one, as a new client does. The leader never sees its
-registration, so the status only says to start it. `ReplaceDiskTest.DISABLED_NodeJoinsBesideOneOfThreeControllers` shows that.
+That is the intended behavior. K336 was a node that did not join beside one of three controllers. An empty directory names no cluster, so the node waits until a majority confirms one, as a new client does. [K336](k336-empty-directory-beside-one-controller.md) has the fix.

@@ -12,6 +12,6 @@ and reserved the next boot count for it. The dead process then registered with t
 **Second fix.** A request that the network delivered only after the reset still ended the reservation. The reserved boot count now exceeds the directory's own. A damaged identity file does not have the dead process's count, so after a reset the leader also
 asks any other process on the old disk to raise its boot count first, which only a live one can do.
 
-**Limit.** With a damaged identity file, a change of leader between the reset and the late request still ends the reservation, by reading (K1007). `cleat status` then gives `cleat node replace-disk`.
+**Third fix (K1007).** The leader kept that reset only in memory, so a late request to its successor still ended the reservation. It is now in the node's record before the node hears of it, which costs one transaction for each such reset.
 
-**Tests.** `DamagedStoreTest.RegistrationOfDeadProcessDoesNotExcludeItsSuccessor` and `RegistrationThatArrivesAfterTheResetDoesNotExcludeTheNode`.
+**Tests.** `DamagedStoreTest.RegistrationOfDeadProcessDoesNotExcludeItsSuccessor`, `RegistrationThatArrivesAfterTheResetDoesNotExcludeTheNode` and `LateRegistrationAtNewLeaderDoesNotExcludeDirectoryWithDamagedIdentity`.

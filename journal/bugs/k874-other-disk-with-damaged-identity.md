@@ -9,11 +9,11 @@
 **Fix.** The file `chunk-records` names the node and the disk of each replica. The node does not start if it assigns a replica of the store to another node. The controller refuses the directory if it names
 only other disks of this node, as a former disk or another cluster's does. A former ID is accepted while the current one has no replica, since a disk that has just taken a new ID still has the old records.
 
-**Left.** Only the position is compared if both copies of `chunk-records` are empty or damaged too.
+**Left by that fix.** Only the position was compared if both copies of `chunk-records` were empty or damaged too. The controller now [asks the log itself](k923-k925-simulator-failures.md#k923-k874-and-k1007-whose-directory-is-it).
 
 **An attempt that was undone** (`765a5fa2`) required the records or the summary to name the node's current disk. That also refused a node's own disk whose records were all damaged. In 2 of 8,000 seeds the refusal came during a restore:
 after `cleat node replace-disk`, the restored chunks waited for the earlier disk, and the damaged store waited for them. The attempt was first blamed for [K923](k923-k925-simulator-failures.md) too, but those seeds still failed without it.
 
 A node that only `--nodes` or a summary names has no known disk, so any damaged directory counts as its own. It is not erased before every chunk is verified.
 
-**Tests.** `WitnessTest.DirectoryOfAnotherNodeWithADamagedIdentityIsRefused`, and `test_former_disk_with_damaged_identity_is_admitted` with real processes. `DISABLED_DamagedDirectoryThatNamesNoDiskIsRefused` shows what is left.
+**Tests.** `WitnessTest.DirectoryOfAnotherNodeWithADamagedIdentityIsRefused`, and `test_former_disk_with_damaged_identity_is_admitted` with real processes. `DamagedDirectoryThatNamesNoDiskIsRefused` shows the rest.

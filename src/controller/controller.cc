@@ -272,8 +272,9 @@ class ElectedController final : public Controller {
 
   void AddEarlierSummaries() {
     // An administrator may have rehearsed a restore, as if on a disk that joined after each one.
-    for (const std::string& summary :
-         leader_->GetContext().state.cluster.record.recovery_summaries()) {
+    proto::SummaryList adopted;
+    std::ignore = adopted.ParseFromString(leader_->GetContext().state.recovery_summaries);
+    for (const std::string& summary : adopted.summaries()) {
       leader_->GetRestoreVerifier().AddSummary(summary, UINT64_MAX);
     }
     for (const std::string& summary : summaries_.GetEarlierSummaries())

@@ -273,6 +273,11 @@ void ServeNodeMethods(Router& router) {
                      return CheckNodeIsNotRunning(leader.GetContext(), leader.GetReportedHistory(),
                                                   std::move(request), peer);
                    });
+  router.ServeTask(kCheckDiskReplacement,
+                   [](Leader& leader, proto::DiskIdentity identity, const auto& peer) {
+                     return CheckDiskReplacement(leader.GetContext(), leader.GetReportedHistory(),
+                                                 std::move(identity), peer);
+                   });
   router.ServeTask(kRegister, [](Leader& leader, proto::RegisterRequest request, const auto& peer) {
     return RegisterNode(leader.GetContext(), leader.GetRestoreVerifier(),
                         leader.GetReportedHistory(), std::move(request), peer);

@@ -251,6 +251,13 @@ bool IsDirectoryRefused(const LeaderContext& context, const NodeState& node) {
 std::string DescribeAbsence(const LeaderContext& context, const NodeState& node,
                             size_t rack_count) {
   if (IsDirectoryRefused(context, node)) return DescribeRefusedDirectory(node);
+  if (context.Now() < node.cluster_unconfirmed_at + kRefusalReportDuration) {
+    return fmt::format(
+        "has started on a data directory that names no cluster, and waits until most controllers "
+        "confirm this one; mount its disk, start the other controllers, or run `cleat node "
+        "replace-disk {}` if this directory replaces its disk",
+        node.record.name());
+  }
   if (node.has_damaged_store) {
     return "has a damaged store, which is erased and rebuilt once its chunks have two other "
            "copies" +

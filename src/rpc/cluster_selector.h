@@ -28,6 +28,10 @@ class ClusterSelector {
   // `cluster` is empty if the controller did not answer.
   void RecordServedCluster(size_t index, proto::ServedCluster cluster);
   bool HasServedCluster(size_t index) const { return clusters_[index].cluster_id() != 0; }
+  // Whether the controller serves a cluster with volumes, and no cluster is selected.
+  bool ServesUnconfirmedVolumes(size_t index) const {
+    return clusters_[index].has_had_volumes() && GetSelectedClusterId() == 0;
+  }
   // Fails with kUnavailable unless `cluster_id` is the selected cluster.
   Status CheckCluster(uint64_t cluster_id) const;
   // Fails likewise if the controller serves another cluster than the accepted one.

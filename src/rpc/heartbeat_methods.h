@@ -18,6 +18,9 @@ inline constexpr Method<proto::RegisterRequest, proto::RegisterResponse> kRegist
 inline constexpr Method<proto::HeartbeatRequest, proto::HeartbeatResponse> kHeartbeat{
     51, kChunkservers};
 inline constexpr Method<proto::RegisterRequest, Empty> kCheckNodeIsNotRunning{104, kChunkservers};
+// For a directory that names no cluster, while too few controllers confirm one. Succeeds if an
+// operator has allowed the node of that name a new disk in this cluster.
+inline constexpr Method<proto::DiskIdentity, Empty> kCheckDiskReplacement{105, kChunkservers};
 // Succeeds without an effect if the process is not the node's registered one.
 inline constexpr Method<proto::ExitReport, Empty> kReportExit{57, kChunkservers};
 

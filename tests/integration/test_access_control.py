@@ -52,6 +52,7 @@ METHODS = {
         **dict.fromkeys([112, 113], ADMINISTRATORS),  # Summaries for a restore.
         60: CHUNKSERVERS,  # A starting peer's message.
         104: CHUNKSERVERS,  # Check that the node is not running.
+        105: CHUNKSERVERS,  # Check that the node may replace its disk.
         76: READERS | CHUNKSERVERS | {"controller"},  # Access to the leader.
         **dict.fromkeys([77, 78], {"controller"}),  # Relayed messages.
         79: {"controller"},  # A standby's saved summaries.

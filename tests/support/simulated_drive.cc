@@ -240,7 +240,8 @@ void SimulatedDrive::DirectoryChange::ApplyTo(Directory& directory) const {
   if (file) directory[name] = file;
 }
 
-SimulatedDrive::SimulatedDrive(Scheduler& scheduler) : scheduler_(scheduler) {}
+SimulatedDrive::SimulatedDrive(Scheduler& scheduler, uint64_t base_file_id)
+    : scheduler_(scheduler), last_file_id_(base_file_id) {}
 
 SimulatedDrive::~SimulatedDrive() = default;
 

@@ -59,7 +59,8 @@ using DriveSnapshot = std::map<std::string, FileContents>;
 // Misaligned operations abort. Not thread-safe.
 class SimulatedDrive {
  public:
-  explicit SimulatedDrive(Scheduler& scheduler);
+  // The IDs of its files are above `base_file_id`.
+  explicit SimulatedDrive(Scheduler& scheduler, uint64_t base_file_id = 1);
   SimulatedDrive(const SimulatedDrive&) = delete;
   ~SimulatedDrive();
 
@@ -141,7 +142,7 @@ class SimulatedDrive {
   DiskFilter filter_;
   Directory directory_;
   Directory durable_directory_;
-  uint64_t last_file_id_ = 1;
+  uint64_t last_file_id_;
   std::map<std::string, std::set<uint64_t>> unreadable_blocks_;  // Indices, by file name.
   std::vector<DirectoryChange> directory_changes_;
   size_t synced_change_count_ = 0;

@@ -1,5 +1,7 @@
 #include "support/simulation.h"
 
+#include "base/crc32c.h"
+
 namespace cleat {
 
 struct SimulatedProcess::Thread {
@@ -70,7 +72,10 @@ void SimulatedProcess::Terminate(bool notify_peers) {
 }
 
 SimulatedMachine::SimulatedMachine(Simulation& simulation, std::string name)
-    : simulation_(simulation), name_(std::move(name)), clock_(simulation), drive_(simulation) {}
+    : simulation_(simulation),
+      name_(std::move(name)),
+      clock_(simulation),
+      drive_(simulation, uint64_t{ComputeCrc32c(name_)} << 32) {}
 
 SimulatedProcess& SimulatedMachine::StartProcess(const ProcessOptions& options) {
   return *processes_.emplace_back(std::make_unique<SimulatedProcess>(simulation_, *this, options));

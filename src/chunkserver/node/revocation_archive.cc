@@ -4,6 +4,7 @@
 
 #include "base/tuning.h"
 #include "chunkserver/node/checked_file.h"
+#include "rpc/heartbeat_methods.h"
 
 namespace cleat {
 namespace {
@@ -38,11 +39,26 @@ Task<> RevocationArchive::Load() {
     }
   }
   poller_.emplace(context_.runtime.clock, context_.rpc, context_.controllers.GetChannels());
+  first_polls_end_time_ = context_.runtime.clock.Now() + kFirstRevocationsTimeout;
   // Every cluster admits a disk that has none yet.
   context_.controllers.SetControllerCheck([this](size_t index, Duration timeout) {
-    return context_.identity.cluster_id() == 0 ? poller_->CheckController(index, timeout)
+    return context_.identity.cluster_id() == 0 ? CheckController(index, timeout)
                                                : MakeCompletedTask(Status());
   });
+}
+
+Task<Status> RevocationArchive::CheckController(size_t index, Duration timeout) {
+  const Status status = co_await poller_->CheckController(index, timeout);
+  if (status.ok() || !poller_->GetClusterSelector().ServesUnconfirmedVolumes(index) ||
+      context_.runtime.clock.Now() < first_polls_end_time_) {
+    co_return status;
+  }
+  // `cleat node replace-disk` names the cluster as well as a majority of the controllers does.
+  proto::DiskIdentity identity;
+  identity.set_node_name(context_.options.name);
+  const auto response = co_await context_.rpc.Call(context_.controllers.GetChannels()[index],
+                                                   kCheckDiskReplacement, {identity}, timeout);
+  co_return response.ok() ? Status() : status;
 }
 
 Task<> RevocationArchive::Scrub() {

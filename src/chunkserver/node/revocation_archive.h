@@ -23,12 +23,15 @@ class RevocationArchive {
   void SaveIfChanged();
 
  private:
+  // For a directory without a cluster ID.
+  Task<Status> CheckController(size_t index, Duration timeout);
   Task<> Save();
 
   NodeContext& context_;
   size_t saved_count_ = 0;      // Both files have this many IDs.
   size_t next_file_index_ = 0;  // The other file is intact, if either is.
   std::optional<RevocationPoller> poller_;
+  Instant first_polls_end_time_;
   Task<> saver_;
 };
 

@@ -31,6 +31,7 @@ proto::RegisterRequest MakeRequest(const NodeContext& context) {
   request.set_address(context.options.advertised_address);
   request.set_process_token(context.process_token);
   request.set_exit_token(context.options.exit_token);
+  request.set_log_file_id(context.identity.log_file_id());
   request.set_known_version(context.known_version);
   request.set_revocation_digest(context.rpc.GetRevocations().GetDigest());
   for (const uint64_t position : context.GetPositions()) request.add_positions(position);
@@ -115,7 +116,8 @@ class Startup {
   }
 
   // M3. Without the identity file, only the store shows whose directory this is. The controller
-  // judges the log's position, which stays zero if the store does not open.
+  // judges the log's file ID, its replicas and its position, which stays zero if the store does not
+  // open.
   Task<Status> InspectUnidentifiedStore() {
     const auto replica_ids = co_await context_.shard.InspectStore();
     if (!replica_ids.ok()) {
@@ -125,6 +127,7 @@ class Startup {
     RecordArchive archive(context_, nullptr);
     co_await archive.Load();
     for (const auto& [chunk, replica_id] : *replica_ids) {
+      unidentified_replica_ids_.push_back(replica_id.value);
       const ChunkRecord* record = archive.Find(chunk);
       if (record == nullptr) continue;
       const auto replica = std::ranges::find(record->replicas, replica_id, &ReplicaRecord::id);
@@ -269,7 +272,11 @@ class Startup {
       proto::RegisterRequest request = MakeRequest(context_);
       request.set_is_new_disk(is_new_disk_);
       request.set_is_damaged(is_damaged_);
+      const Result<FileAttributes> log = context_.disk.GetAttributes(GetLogFileName(0));
+      request.set_log_file_id(log.ok() ? log->id : 0);
       if (is_damaged_) {
+        request.mutable_replica_ids()->Add(unidentified_replica_ids_.begin(),
+                                           unidentified_replica_ids_.end());
         RecordArchive archive(context_, nullptr);
         co_await archive.Load();
         request.set_chunk_records(archive.Encode());
@@ -333,6 +340,7 @@ class Startup {
   proto::DiskIdentity& identity_;
   Callback<void(const Status&)> on_directory_refused_;
   bool is_new_disk_ = false;
+  std::vector<uint64_t> unidentified_replica_ids_;
   uint64_t erased_disk_id_ = 0;
   bool is_damaged_ = false;
   bool has_unconfirmed_replicas_ = false;

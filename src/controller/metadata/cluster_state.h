@@ -32,6 +32,7 @@ class ClusterState {
  public:
   SingletonState<proto::ClusterRecord> cluster;
   SingletonState<proto::RevocationRecord> revocations;
+  std::string recovery_summaries;  // A proto::SummaryList. See proto::RestoreRequest.
 
   // From the summaries that nodes have reported. The first two include the metadata's own.
   absl::btree_set<uint64_t> restore_versions;

@@ -19,6 +19,7 @@ inline constexpr std::string_view kClusterKey = "cluster";
 inline constexpr std::string_view kLeaderKey = "leader";
 inline constexpr std::string_view kNodeKeyPrefix = "node/";
 inline constexpr std::string_view kRevocationKey = "revoked";
+inline constexpr std::string_view kSummaryKeyPrefix = "summary/";
 inline constexpr std::string_view kVolumeKeyPrefix = "volume/";
 inline constexpr std::string_view kChunkKeyPrefix = "volume_chunk/";
 // Every key is in [kFirstKey, kEndKey).
@@ -27,6 +28,10 @@ inline constexpr std::string_view kEndKey = "z";
 
 inline std::string MakeNodeKey(NodeId node) {
   return fmt::format("{}{:016x}", kNodeKeyPrefix, node.value);
+}
+
+inline std::string MakeSummaryKey(size_t part_index) {
+  return fmt::format("{}{:08x}", kSummaryKeyPrefix, part_index);
 }
 
 inline std::string MakeVolumeKey(VolumeId volume) {

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 
 #include "controller/metadata/metadata_keys.h"
+#include "rpc/cluster_summary.pb.h"
 
 namespace cleat {
 namespace {
@@ -40,6 +41,13 @@ Result<uint64_t> LoadNode(std::string_view key, const StoredValue& stored, Clust
   return state.ApplyNode(std::move(record), stored.mod_revision).record.version();
 }
 
+Result<uint64_t> LoadSummaryPart(const StoredValue& stored, ClusterState& state) {
+  proto::SummaryPart part;
+  if (!part.ParseFromString(stored.value)) return MakeMalformedError();
+  state.recovery_summaries += part.contents();
+  return uint64_t{0};
+}
+
 Result<uint64_t> LoadVolume(std::string_view key, const StoredValue& stored, ClusterState& state) {
   proto::VolumeRecord record;
   if (!record.ParseFromString(stored.value) || key != MakeVolumeKey({record.volume_id()}) ||
@@ -73,6 +81,7 @@ Result<uint64_t> LoadEntry(std::string_view key, const StoredValue& stored, Clus
   if (state.cluster.record.is_partly_restored()) return uint64_t{0};
   if (key == kRevocationKey) return LoadSingleton(stored, state.revocations);
   if (key.starts_with(kNodeKeyPrefix)) return LoadNode(key, stored, state);
+  if (key.starts_with(kSummaryKeyPrefix)) return LoadSummaryPart(stored, state);
   if (key.starts_with(kVolumeKeyPrefix)) return LoadVolume(key, stored, state);
   if (key.starts_with(kChunkKeyPrefix)) return LoadChunk(key, stored, state);
   return Status(StatusCode::kCorruptData, "unknown key");

@@ -119,12 +119,12 @@ struct NodeState {
   Instant rack_down_at = Instant::min();  // When its whole rack was last seen down.
   bool has_damaged_store = false;         // Its process waits for permission to erase the store.
   Instant damaged_store_reported_at = Instant::min();
-  std::string erasure_obstacle;                   // Why it does not get that permission.
-  Instant directory_refused_at = Instant::min();  // See IsOwnDirectory.
-  Instant disk_reset_at = Instant::min();         // When its directory was told to take a new ID.
-  // Until the next registration: the process that was told so, and the last other one that has
-  // asked to register, with the boot count that shows it to be alive.
-  uint64_t reset_process_token = 0;
+  std::string erasure_obstacle;                     // Why it does not get that permission.
+  Instant directory_refused_at = Instant::min();    // See IsOwnDirectory.
+  Instant cluster_unconfirmed_at = Instant::min();  // See kCheckDiskReplacement.
+  Instant disk_reset_at = Instant::min();           // When its directory was told to take a new ID.
+  // The last process other than NodeRecord::reset_process_token that has asked to register, with
+  // the boot count that shows it to be alive.
   std::pair<uint64_t, uint64_t> challenged_boot;
   // Replicas from before a restore that a chunk's members have explained, which later members may
   // not, and those that a forced recovery has surveyed and not chosen.

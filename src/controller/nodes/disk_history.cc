@@ -1,8 +1,11 @@
 #include "controller/nodes/disk_history.h"
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
 
 #include "base/test_hooks.h"
+#include "rpc/cluster_summary.pb.h"
 
 namespace cleat {
 namespace {
@@ -16,6 +19,7 @@ proto::DiskRecord DescribeCurrentDisk(const NodeState& node) {
   disk.set_disk_id(node.record.disk_id());
   disk.set_boot_count(node.record.boot_count());
   disk.set_boot_token(node.record.boot_token());
+  disk.set_log_file_id(node.record.log_file_id());
   disk.mutable_positions()->Assign(node.positions.begin(), node.positions.end());
   return disk;
 }
@@ -57,20 +61,37 @@ bool IsDiskNamedByChunk(const NodeState& node, uint64_t disk_id) {
       node.chunks, [&](const auto& entry) { return HasReplicaOnDisk(*entry.second, disk_id); });
 }
 
-// Whether the directory's `chunk_records` assign its replicas to another disk than the current one.
-// A disk that has just taken a new ID still has the records of its former ID.
-bool HasRecordsOfOtherDisk(const NodeState& node, const proto::RegisterRequest& request) {
-  const auto records = DecodeChunkRecords(request.chunk_records());
-  if (!records.ok()) return false;
-  const bool has_replicas = IsDiskNamedByChunk(node, node.record.disk_id());
-  bool has_other_disk = false;
-  for (const ChunkRecord& record : *records) {
-    const auto own = std::ranges::find(record.replicas, node.id, &ReplicaRecord::node);
-    if (own == record.replicas.end() || !own->disk) continue;
-    if (own->disk == node.GetDisk()) return false;
-    has_other_disk |= has_replicas || FindFormerDisk(node, own->disk) == nullptr;
+// Whether the log of the registering directory is that of the current disk, or a complete copy.
+bool HasLogOfCurrentDisk(const NodeState& node, const proto::RegisterRequest& request) {
+  // A log that does not open has neither a position nor replicas, so only its file ID counts.
+  const uint64_t position = request.positions(0);
+  if (position != 0 && position < node.positions.front()) return false;
+  const absl::btree_set<uint64_t> replica_ids(request.replica_ids().begin(),
+                                              request.replica_ids().end());
+  bool is_member = false;
+  for (const auto& [id, chunk] : node.chunks) {
+    const auto index = chunk->record.FindAssignedIndex(node.id, node.GetDisk());
+    if (!index) continue;
+    if (replica_ids.contains(chunk->record.replicas[*index].id.value)) return true;
+    is_member |= *index < kReplicaCount;
   }
-  return has_other_disk;
+  // A disk that was rolled back in place shares the file ID with its original.
+  const uint64_t file_id = request.log_file_id();
+  const bool is_file_id_shared =
+      std::ranges::count(node.record.former_disks(), file_id, &proto::DiskRecord::log_file_id) > 0;
+  return file_id != 0 && file_id == node.record.log_file_id() && !(is_file_id_shared && is_member);
+}
+
+// Whether the directory's summary shows that the node has changed its disk since a restored backup.
+bool HasSummaryOfLaterDisk(const ClusterState& state, const NodeState& node,
+                           const proto::RegisterRequest& request) {
+  proto::ClusterSummary summary;
+  return !state.IsReconciled(node) && summary.ParseFromString(request.cluster_summary()) &&
+         summary.cluster_id() == state.cluster.record.cluster_id() &&
+         std::ranges::any_of(summary.boots(), [&](const proto::NodeBoot& boot) {
+           return boot.node_id() == node.id.value && boot.disk_id() != node.record.disk_id() &&
+                  boot.boot_count() > node.record.boot_count();
+         });
 }
 
 }  // namespace
@@ -85,12 +106,10 @@ bool IsOwnDirectory(const ClusterState& state, const NodeState& node,
         identity.registered_boot_count() == 0 && !state.IsReconciled(node);
     return has_never_served || IsDiskCurrent(state, node, request, peer_positions);
   }
-  // With a damaged identity file, the log's position tells the disk from an earlier copy, and the
-  // chunk records tell it from another disk.
-  const bool has_damaged_identity =
-      request.is_damaged() && request.is_new_disk() &&
-      (node.positions.empty() ||
-       (request.positions(0) >= node.positions.front() && !HasRecordsOfOtherDisk(node, request)));
+  // A node without positions has no known disk.
+  const bool has_damaged_identity = request.is_damaged() && request.is_new_disk() &&
+                                    (node.positions.empty() || HasLogOfCurrentDisk(node, request) ||
+                                     HasSummaryOfLaterDisk(state, node, request));
   // The record was restored from a backup that is older than the directory's admission.
   const bool is_newer_than_record = identity.registered_boot_count() > node.record.boot_count() ||
                                     (IsDiskFromBeforeRestore(state, request) &&

@@ -117,6 +117,7 @@ proto::NodeRecord MakeRecord(const ClusterState& state, const NodeState* node,
   if (node != nullptr) *record.mutable_former_disks() = ListFormerDisks(*node, request);
   record.clear_allows_disk_replacement();
   record.clear_is_declared_lost();
+  record.clear_reset_process_token();
   record.set_node_id(ComputeNodeId(identity.node_name()).value);
   record.set_name(identity.node_name());
   record.set_rack(request.rack());
@@ -141,6 +142,7 @@ proto::NodeRecord MakeRecord(const ClusterState& state, const NodeState* node,
   record.set_disk_id(identity.disk_id());
   record.set_boot_count(identity.boot_count());
   record.set_boot_token(identity.boot_token());
+  record.set_log_file_id(request.log_file_id());
   record.set_relay_key(identity.relay_key().substr(0, kRelayKeyBytes));
   record.set_process_token(request.process_token());
   *record.mutable_positions() = request.positions();
@@ -184,7 +186,8 @@ Task<Status> InspectEarlierProcess(LeaderContext& context, NodeState& node) {
 // A late request from before the disk's reset would end the reservation of its boot count.
 bool MayBeDeadProcess(const NodeState& node, const proto::RegisterRequest& request) {
   const proto::DiskIdentity& identity = request.identity();
-  return node.reset_process_token != 0 && node.reset_process_token != request.process_token() &&
+  const uint64_t reset_token = node.record.reset_process_token();
+  return reset_token != 0 && reset_token != request.process_token() &&
          identity.disk_id() == node.record.disk_id() && request.can_raise_boot_count() &&
          node.challenged_boot != std::pair(request.process_token(), identity.boot_count());
 }
@@ -197,6 +200,7 @@ Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, RestoreV
   const proto::DiskIdentity& identity = request.identity();
   proto::RegisterResponse response;
   const bool has_history = node != nullptr && node->record.boot_count() != 0;
+  if (node != nullptr) node->cluster_unconfirmed_at = Instant::min();
   if (has_history)
     CLEAT_RETURN_IF_ERROR(CheckSameNode(context.state, *node, request, context.Now()));
   CLEAT_RETURN_IF_ERROR(CheckDisksShareRack(context.state, request));
@@ -230,7 +234,6 @@ Result<proto::RegisterResponse> CheckDisk(const LeaderContext& context, RestoreV
   if (request.is_damaged() || !IsDiskCurrent(context.state, *node, request, peer_positions)) {
     CLEAT_COVER("disk_reset");
     node->disk_reset_at = context.Now();
-    node->reset_process_token = request.process_token();
     spdlog::warn(
         "the disk of node {} is empty, rolled back or damaged: its replicas will be rebuilt",
         identity.node_name());
@@ -269,6 +272,16 @@ Task<Result<Empty>> CheckNodeIsNotRunning(LeaderContext& context, ReportedHistor
     CLEAT_CO_RETURN_IF_ERROR(co_await CheckProcessIsSilent(context, *node));
   }
   co_return Empty{};
+}
+
+Task<Result<Empty>> CheckDiskReplacement(LeaderContext& context, ReportedHistory& history,
+                                         proto::DiskIdentity identity, PeerIdentity peer) {
+  const NodeId id = ComputeNodeId(identity.node_name());
+  CLEAT_CO_RETURN_IF_ERROR(CheckNodeRequest(context, history, peer, id, 0, 0));
+  NodeState* node = context.state.FindNode(id);
+  if (node != nullptr && node->record.allows_disk_replacement()) co_return Empty{};
+  if (node != nullptr) node->cluster_unconfirmed_at = context.Now();
+  co_return Status(StatusCode::kNotFound, "node {:016x} may not replace its disk", id.value);
 }
 
 Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
@@ -327,6 +340,12 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
       const proto::RegisterResponse verdict,
       CheckDisk(context, verifier, node, request, peer_positions, request_time));
   response.MergeFrom(verdict);
+  // Without an identity file, the reserved boot count may be that of an earlier process.
+  if (verdict.reserved_boot_count() != 0 && request.is_damaged() && request.is_new_disk()) {
+    proto::NodeRecord record = node->record;
+    record.set_reset_process_token(request.process_token());
+    co_await context.writer.WriteNode(std::move(record));
+  }
   if (verdict.reset_boot_count() != 0 || verdict.next_boot_count() != 0) co_return response;
   // A restored record may be from an earlier boot.
   response.set_has_latest_boot_count(
@@ -337,7 +356,6 @@ Task<Result<proto::RegisterResponse>> RegisterNode(LeaderContext& context,
   co_await context.writer.WriteNode(MakeRecord(context.state, node, request));
   node = context.state.FindNode(id);
   node->has_damaged_store = false;
-  node->reset_process_token = 0;
   node->registered_at = context.Now();
   if (!node->is_up) node->liveness_changed_at = node->registered_at;
   spdlog::info("node {} registered at {} with boot count {}", node->record.name(),

@@ -20,6 +20,7 @@ namespace {
 constexpr size_t kPageEntryCount = 4096;
 constexpr uint64_t kMaxBackupBytes = kGiB;
 constexpr size_t kMaxWaitingWrites = 4096;
+constexpr size_t kSummaryPartBytes = 64 * kKiB;
 // A refused chunkserver that still runs, or is restarted, is refused again within this time.
 constexpr Duration kForeignNodeLifetime = 30s;
 
@@ -40,6 +41,13 @@ Result<uint64_t> GetRestoreTime(const ControllerOptions& options, uint64_t comma
                 "derived from the time, so correct the wrong clock first",
                 later - earlier, command_seconds < own_seconds ? "behind" : "ahead of",
                 options.name);
+}
+
+// Tells apart the restore versions of a rehearsal and a real restore within one second.
+uint64_t CountVersionsInCurrentSecond(const ControllerOptions& options) {
+  if (options.get_wall_time == nullptr) return 0;
+  const Duration fraction = options.get_wall_time().time_since_epoch() % 1s;
+  return fraction * kVersionsPerSecond / 1s;
 }
 
 // How far the previous restore, if any, had come when a backup was taken.
@@ -105,28 +113,29 @@ proto::ClusterRecord ConvertCluster(proto::ClusterRecord cluster, uint64_t resto
   return cluster;
 }
 
-// Keeps the summaries that may have a forced recovery or a deletion that the backup lacks.
-void AdoptRecoverySummaries(const proto::RestoreRequest& request, uint64_t backup_version,
-                            RestorePhase phase, proto::ClusterRecord& cluster) {
-  std::vector<std::string> candidates(request.recovery_summaries().begin(),
-                                      request.recovery_summaries().end());
-  std::erase_if(candidates, [&](const std::string& bytes) {
-    proto::ClusterSummary summary;
-    return !summary.ParseFromString(bytes) || summary.cluster_id() != cluster.cluster_id() ||
-           std::max(summary.version(), summary.forced_recovery_version()) <= backup_version;
-  });
-  auto& adopted = *cluster.mutable_recovery_summaries();
+// Replaces the summaries in `entries` with those that may have a forced recovery or a deletion that
+// the backup lacks.
+void AdoptRecoverySummaries(const proto::RestoreRequest& request, const ClusterState& backup,
+                            uint64_t backup_version, RestorePhase phase,
+                            MetadataSnapshot& entries) {
+  proto::SummaryList adopted;
   if (phase != RestorePhase::kComplete)
-    candidates.insert(candidates.end(), adopted.begin(), adopted.end());
-  adopted.Clear();
-  size_t total_bytes = 0;
-  for (std::string& bytes : candidates) {
-    if (total_bytes + bytes.size() > kMaxTransactionBytes / 3 ||
-        std::ranges::count(adopted, bytes) > 0) {
-      continue;
+    std::ignore = adopted.ParseFromString(backup.recovery_summaries);
+  for (const std::string& bytes : request.recovery_summaries()) {
+    proto::ClusterSummary summary;
+    if (summary.ParseFromString(bytes) &&
+        summary.cluster_id() == backup.cluster.record.cluster_id() &&
+        std::max(summary.version(), summary.forced_recovery_version()) > backup_version &&
+        std::ranges::count(adopted.summaries(), bytes) == 0) {
+      adopted.add_summaries(bytes);
     }
-    total_bytes += bytes.size();
-    adopted.Add(std::move(bytes));
+  }
+  erase_if(entries, [](const auto& entry) { return entry.first.starts_with(kSummaryKeyPrefix); });
+  const std::string contents = adopted.SerializeAsString();
+  for (size_t index = 0; index * kSummaryPartBytes < contents.size(); ++index) {
+    proto::SummaryPart part;
+    part.set_contents(contents.substr(index * kSummaryPartBytes, kSummaryPartBytes));
+    entries[MakeSummaryKey(index)].value = part.SerializeAsString();
   }
 }
 
@@ -306,7 +315,7 @@ Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries,
   const Semaphore::Permit lock = co_await state.cluster.write_lock.Acquire();
   while (!transactions.IsIdle()) co_await transactions.WaitForCommit();
   const uint64_t restore_version =
-      kVersionsPerSecond +
+      kVersionsPerSecond + CountVersionsInCurrentSecond(context_.options) +
       std::max({unix_time_seconds * kVersionsPerSecond, backup_version, transactions.GetVersion(),
                 history_.GetHighestVersion(), backup.cluster.record.next_volume_id()});
   spdlog::warn("restoring {} metadata keys; epochs continue from {}", entries.size(),
@@ -341,6 +350,7 @@ Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries,
   revocations.set_version(restore_version);
   entries[std::string(kRevocationKey)].value = revocations.SerializeAsString();
   const RestorePhase phase = GetRestorePhase(backup);
+  AdoptRecoverySummaries(request, backup, backup_version, phase, entries);
   for (auto& [key, stored] : entries) {
     std::ignore =
         WriteEntry(key, 0, ConvertValue(key, std::move(stored.value), restore_version, phase));
@@ -349,7 +359,6 @@ Task<Status> BackupService::ReplaceMetadata(MetadataSnapshot entries,
   while (!transactions.IsIdle()) co_await transactions.WaitForCommit();
   proto::ClusterRecord cluster =
       ConvertCluster(backup.cluster.record, restore_version, request.request_token());
-  AdoptRecoverySummaries(request, backup_version, phase, cluster);
   // A backup from during a verification knows no more of the disks than the one before it.
   if (phase != RestorePhase::kVerifying) cluster.set_backup_version(backup_version);
   if (marker.cluster_id() == cluster.cluster_id()) {

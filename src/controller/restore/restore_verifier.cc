@@ -73,11 +73,12 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
                  volume.has_stored_size_bytes() ? volume.stored_size_bytes() : volume.size_bytes());
   }
   // A disk that was first used after another restore of this backup may be from a rehearsal in a
-  // separate cluster. It can make chunks wait and volumes grow, but takes nothing away until an
-  // older disk or a controller has confirmed the restore under which it saved the summary.
+  // separate cluster, whose clock may be ahead. It can make chunks wait and volumes grow, but takes
+  // nothing away until an older disk or a controller has confirmed the restore under which it saved
+  // the summary.
   const auto is_rehearsal = [&](uint64_t other_restore_version) {
     return state.cluster.record.backup_version() < other_restore_version &&
-           other_restore_version < restore_version && other_restore_version <= disk_version;
+           other_restore_version != restore_version && other_restore_version <= disk_version;
   };
   if (std::ranges::any_of(summary.restore_versions(), is_rehearsal) &&
       !confirmed_restore_versions_.contains(summary.own_restore_version())) {

@@ -133,8 +133,8 @@ TEST_F(LateRequestTest, EveryMethodIsClassified) {
   std::set<int> known_ids = {83,  84,  90,  91,  101, 102, 110,
                              112, 113, 119, 120, 121, 141};  // Queries.
   known_ids.insert({18, 19, 76, 77, 78});                    // The transport and its relay.
-  known_ids.insert({50, 51, 57, 60, 79, 104});  // Nodes and controllers, which have versions.
-  known_ids.insert({70, 71, 75, 116, 117});     // Handles, which have IDs and writer epochs.
+  known_ids.insert({50, 51, 57, 60, 79, 104, 105});  // Nodes and controllers, which have versions.
+  known_ids.insert({70, 71, 75, 116, 117});          // Handles, which have IDs and writer epochs.
   for (const Change& change : ListChanges()) known_ids.insert(change.method_id);
   TestCaller& reader = ConnectAs({.role = Role::kReader});
   ASSERT_NE(Call(kGetVolume, {}, &reader).status().code(), StatusCode::kTimeout);

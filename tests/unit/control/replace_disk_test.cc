@@ -53,11 +53,12 @@ TEST_F(ReplaceDiskTest, RefusedNodeProceedsAfterTheCommand) {
   ExpectHealthyCluster("old");
 }
 
-// K336, which tests/simulation/open_bugs.txt runs as an expected failure.
-TEST_F(ReplaceDiskTest, DISABLED_NodeJoinsBesideOneOfThreeControllers) {
+// K336
+TEST_F(ReplaceDiskTest, NodeJoinsBesideOneOfThreeControllers) {
   StartWithVolume(3, 3);
   for (const size_t index : {0, 1}) controllers_[index].machine->CrashProcesses();
   RestartOnDirectory(nodes_[0]);
+  EXPECT_TRUE(WaitUntil([&] { return IsRefused(nodes_[0]); })) << GetStatusText();
   ASSERT_TRUE(RunReplaceDisk(nodes_[0]).ok());
   EXPECT_TRUE(WaitUntil([&] { return DescribeNode("node0").state() == "up"; }))
       << "the node waited for a second controller";

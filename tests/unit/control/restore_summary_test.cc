@@ -233,6 +233,31 @@ TEST_F(SummaryRestoreTest, DiskOfARehearsedRestoreMarksNoVolumeAsDeleted) {
   EXPECT_TRUE(EachChunkContains("old"));
 }
 
+// K1111, K1084. The parameter is the time from the rehearsal to the restore.
+class RehearsalTimeTest : public SummaryRestoreTest,
+                          public testing::WithParamInterface<Duration> {};
+
+INSTANTIATE_TEST_SUITE_P(, RehearsalTimeTest, testing::Values(900ms, -2min));
+
+TEST_P(RehearsalTimeTest, RehearsedDeletionIsIgnored) {
+  static std::chrono::system_clock::time_point wall_time;
+  wall_time = std::chrono::system_clock::time_point(1'800'000'500s);
+  options_.get_wall_time = [] { return wall_time; };
+  StartWithVolume(3, 3);
+  proto::RestoreRequest backup = BackUp();
+  RestoreAfterPowerLoss(backup);
+  proto::DeleteVolumeRequest deletion;
+  deletion.set_name("v");
+  deletion.set_force(true);
+  ASSERT_TRUE(Call(kDeleteVolume, deletion).ok());
+  backup.add_recovery_summaries(Call(kGetDeletionSummary, {})->SerializeAsString());
+  wall_time += GetParam();
+  RestoreAfterPowerLoss(backup);
+  StartNodes({0, 1, 2});
+  ASSERT_TRUE(WaitUntilHealthy()) << GetStatusText();
+  EXPECT_TRUE(EachChunkContains("old"));
+}
+
 // K1042. The first restore tells every disk the rehearsal's restore version.
 TEST_F(SummaryRestoreTest, RehearsedDeletionIsIgnoredByASecondRestore) {
   StartWithVolume(3, 3);
@@ -245,7 +270,7 @@ TEST_F(SummaryRestoreTest, RehearsedDeletionIsIgnoredByASecondRestore) {
   const auto summary = Call(kGetDeletionSummary, {});
   ASSERT_TRUE(summary.ok());
   backup.add_recovery_summaries(summary->SerializeAsString());
-  simulation_.RunFor(10s);  // Restores within one second have the same restore version.
+  simulation_.RunFor(10s);  // Without a wall clock, a restore version has whole seconds.
   for (const int restore_count : {1, 2}) {
     SCOPED_TRACE(restore_count);
     RestoreAfterPowerLoss(backup);
@@ -418,6 +443,19 @@ TEST_F(WitnessedForkRestoreTest, AdministratorsSummaryRevealsIt) {
   ForkAndRollBack();
   LoseEtcd();
   backup_.add_recovery_summaries(recovery_summary_);
+  ExpectChunkToWaitForTheNewMembers();
+}
+
+// K1110. Each disk of a large cluster adds a boot to the summary.
+TEST_F(WitnessedForkRestoreTest, SummaryThatExceedsATransactionRevealsIt) {
+  StartWithVolume(3, 3);
+  ForkAndRollBack();
+  LoseEtcd();
+  proto::ClusterSummary other_nodes;
+  while (std::cmp_less(other_nodes.boots_size() * sizeof(uint64_t), kMaxTransactionBytes)) {
+    other_nodes.add_boots()->set_node_id(other_nodes.boots_size());
+  }
+  backup_.add_recovery_summaries(other_nodes.SerializeAsString() + recovery_summary_);
   ExpectChunkToWaitForTheNewMembers();
 }
 

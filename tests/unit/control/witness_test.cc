@@ -622,8 +622,8 @@ TEST_F(WitnessTest, EarlierCopyWithADamagedIdentityIsRefused) {
   EXPECT_TRUE(WaitUntilHealthy());
 }
 
-// K874, which tests/simulation/open_bugs.txt runs as an expected failure.
-TEST_F(WitnessTest, DISABLED_DamagedDirectoryThatNamesNoDiskIsRefused) {
+// K874
+TEST_F(WitnessTest, DamagedDirectoryThatNamesNoDiskIsRefused) {
   backup_->machine->LosePower();
   ASSERT_TRUE(WriteText("new").ok());
   simulation_.RunFor(5s);
