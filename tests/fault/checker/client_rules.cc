@@ -9,9 +9,15 @@
 namespace cleat::fault {
 namespace {
 
-// An open that failed or never returned may take effect at any later time.
+// An open that failed or never returned may take effect at any later time. For a reader, only a
+// forced recovery counts.
 Time FindEarliestCompetingOpen(const History& history, const ClientHistory& client) {
   Time earliest_time = kNever;
+  if (client.role == ClientRole::kReader) {
+    for (const Time time : history.recovery_times) {
+      if (time > client.open.start) earliest_time = std::min(earliest_time, time);
+    }
+  }
   if (client.role != ClientRole::kWriter) return earliest_time;
   for (const ClientHistory& other : history.clients) {
     const bool is_older = other.open_status == CLEAT_OK && other.open.end < client.open.start;

@@ -143,6 +143,8 @@ void ParseLine(std::string_view line, bool& has_client, History& history) {
     history.outages.push_back(read_named_interval());
   } else if (type == "isolation") {
     history.isolations.push_back(read_named_interval());
+  } else if (type == "recovery") {
+    history.recovery_times.push_back(fields.ReadTime());
   } else if (type == "client") {
     history.clients.push_back(ParseClient(fields));
     has_client = true;

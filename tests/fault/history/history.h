@@ -81,6 +81,7 @@ struct History {
   std::vector<NamedInterval> faults;      // Only for the stall statistics.
   std::vector<NamedInterval> outages;     // Progress is not promised. The name is the reason.
   std::vector<NamedInterval> isolations;  // The site of that name can reach no quorum.
+  std::vector<Time> recovery_times;  // Each forced recovery may end the readers that were open.
 };
 
 // Adds one file to `history`. Ignores an unterminated last line, which a killed process may leave.

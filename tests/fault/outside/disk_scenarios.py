@@ -260,6 +260,7 @@ def rebuild_dead_chunkserver(nemesis: Nemesis) -> None:
 def reopen_writers(nemesis: Nemesis) -> None:
     for load in nemesis.loads:
         load.start_writer(load.writer.site)
+        load.start_missing_readers()
     for load in nemesis.loads:
         load.wait_for_open_writer()
 
@@ -278,6 +279,7 @@ def force_recovery(nemesis: Nemesis) -> None:
 
             for load in nemesis.loads:
                 load.record_outside_fence()
+                load.record_forced_recovery()
 
             def force_volumes() -> bool:
                 for load in nemesis.loads:

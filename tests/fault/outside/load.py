@@ -99,8 +99,8 @@ class VolumeLoad:
         self._client_ids = itertools.count(1)
         self._clients: list[Client] = []
         directory.mkdir(parents=True)
-        self._readers = [self._start_client(SITES[index % len(SITES)], is_writer=False)
-                         for index in range(self.reader_count)]
+        self._readers: list[Client] = []
+        self.start_missing_readers()
         self.start_writer(SITES[0])
 
     def build_client_command(self, command: str) -> list[str]:
@@ -115,6 +115,13 @@ class VolumeLoad:
     def start_writer(self, site: str, floods: bool = False) -> None:
         """The previous writer must be open or dead. It keeps going until it finds itself fenced."""
         self.writer = self._start_client(site, is_writer=True, floods=floods)
+
+    def start_missing_readers(self) -> None:
+        self._readers += [self._start_client(SITES[index % len(SITES)], is_writer=False)
+                          for index in range(len(self._readers), self.reader_count)]
+
+    def record_forced_recovery(self) -> None:
+        """Call before the command. The readers of a block volume must continue."""
 
     def record_outside_fence(self) -> None:
         """Tell the checker that something other than a client may fence the writer from now on."""

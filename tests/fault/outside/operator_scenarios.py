@@ -130,6 +130,8 @@ def force_recovery_beside_lagging_survivor(nemesis: Nemesis) -> None:
                     nemesis.count_fault("force_recovery", f"{load.volume} {plan['chunks']}")
             return bool(cluster.get_status().get("healthy"))
 
+        for load in nemesis.loads:
+            load.record_forced_recovery()
         recovery_count = nemesis.fault_counts["force_recovery"]
         wait_until(force_volumes, "the forced recovery to complete")
         assert nemesis.fault_counts["force_recovery"] > recovery_count, (

@@ -55,6 +55,7 @@ def abandon_lost_members(nemesis: Nemesis) -> None:
             if command in str(status):
                 nemesis.count_fault("abandon_lost_member", load.volume)
                 load.record_outside_fence()
+                load.record_forced_recovery()
                 nemesis.cluster.run_command(*command.split(), check=False)
         return bool(status) and not status["unavailable_chunk_count"]
 

@@ -227,6 +227,17 @@ TEST(CheckerTest, RejectsFencingWithoutNewerWriter) {
   EXPECT_THAT(history.AddLine("client 2 writer left 15").Check(), IsEmpty());
 }
 
+TEST(CheckerTest, RejectsFencingOfReaderWithoutLaterForcedRecovery) {
+  auto history = TextHistory()
+                     .AddLine("client 2 reader left 10\nopened 11 0")
+                     .AddLine("read 20 21 0 10 {}", fmt::underlying(CLEAT_FENCED))
+                     .OpenWriter(3, {12, 13});
+  EXPECT_THAT(history.Check(), ElementsAre(kFencing));
+  EXPECT_THAT(history.AddLine("recovery 9").Check(), ElementsAre(kFencing));
+  EXPECT_THAT(history.AddLine("recovery 22").Check(), ElementsAre(kFencing));
+  EXPECT_THAT(history.AddLine("recovery 15").Check(), IsEmpty());
+}
+
 TEST(CheckerTest, RejectsAnswerOfIsolatedPrimary) {
   const auto write = [](Interval interval) { return TextHistory().Write({0, 10}, interval); };
   EXPECT_THAT(write({9, 20}).AddLine("isolation 10 50 left").Check(), IsEmpty());
