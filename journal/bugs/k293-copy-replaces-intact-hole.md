@@ -26,6 +26,7 @@ The upgrade of [K292](k292-old-images-share-an-id.md) adds both to older pages. 
 | A second copy of the table | Doubles the table writes of every checkpoint |
 
 **Limit.** Old updates share a pair, so a page that was written up to about twice the absence before it can still count as changed. That needs both sectors of a pair destroyed
-on every current member, which is beyond the guarantee of one destroyed copy. The holes then give an error, never wrong data.
+on every current member, which is beyond the guarantee of one destroyed copy. The holes then give an error, never wrong data (K887, the expected failure `changed-all-sectors`).
+That cannot be fixed: if the block had been written during the absence and its slot lost with the sectors, all three disks would hold the same bytes, and zeros would be a wrong answer.
 
 **Tests.** `test_copy_replaces_intact_hole_with_damage`, `SeqBoundTest`, `ImageUpgradeTest.CatchUpOmitsDamagedPageOnlyIfItIsUnchanged`.

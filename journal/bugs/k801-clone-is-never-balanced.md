@@ -8,7 +8,7 @@
 
 **Fix.** A clone's record names the first volume in its chain of sources. A cloned replica stays only while its node has the same chunk of that volume, or of another of its clones.
 
-**Left.** A clone of 0.3.0, or one that a restore finds only on the nodes, names no such volume, and still moves only off a full, slow or drained node.
+**Left.** A clone of 0.3.0, or one that a restore finds only on the nodes, names no such volume, and at first never moved (K897). It now stays only beside the same chunk of another clone, or of an older volume that has had a snapshot.
 A replica that has overwritten all shared blocks stays too. A source's replica can still move, which frees no shared block.
 
 **Cost.** One field in the volume's record, and a scan of the volumes for each cloned replica that the balancer examines.

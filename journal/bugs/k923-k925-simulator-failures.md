@@ -8,7 +8,7 @@ The table has the first diagnosis. The sections below have what tracing them sho
 | K923 | 1600, 4357, 8046, 14543, 16151 | A disk takes a new ID, its identity file is damaged soon afterwards, and the node is refused | The controller has already given the new ID a replica, but the directory's readable `chunk-records` still name the former ID. [K874](k874-other-disk-with-damaged-identity.md)'s rule takes that for a former disk |
 | K924 | 8383 | A restore interrupts a resize while two nodes run on new disks | The status asks for `cleat node remove` of both. The simulated operator removes only one |
 | K924 | 7097; 273 with snapshots | After a restore, a damaged store is kept until the chunks are verified, which does not happen | Untraced |
-| K925 | 295 with snapshots | `volume verify` finds and repairs damage in a snapshot after injected read errors | Untraced |
+| K925 | 295 with snapshots | `volume verify` finds and repairs damage in a snapshot after injected read errors | [Fixed](k925-k1123-table-read-errors.md) |
 
 ## K923, K874 and K1007: whose directory is it?
 

@@ -9,6 +9,6 @@
 
 **Rejected.** Continuing beside a new clone without a new check: the pass could later select with a newer viewer, which hides blocks that the clone still has.
 
-**Limit.** A restart repeats the pass, and the size is too high until it ends. Storing the amount would change the log's format.
+**After a restart** the size was too high until the pass had been repeated, and storing the amount would change the log's format. A start now bounds it by the file's allocated size, which exceeds the data only by the tables and summaries. That costs one `statx` for each shared file.
 
 **Tests.** `LayerTest.ClonesNeitherAwaitNorStarveTheFreeingOfASharedLayer`, `LayerTest.BlocksThatNoSharerReachesAreFreed`.

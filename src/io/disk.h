@@ -74,6 +74,7 @@ struct DiskSpace {
 struct FileAttributes {
   uint64_t id = 0;  // Not zero. A rename or a restart keeps it, and a copy of the file has another.
   uint64_t size_bytes = 0;
+  uint64_t allocated_bytes = UINT64_MAX;  // If the file system reports it.
 };
 
 // One flat directory. Creations, renames and removals are durable only after SyncDirectory.

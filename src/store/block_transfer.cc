@@ -160,7 +160,8 @@ Task<Status> BlockTransfer::WriteIntactBlocks(std::vector<ImageBlocks> batch) {
   return owner_.Detach(ImportImage(std::move(batch), ImportFilter::kIntact));
 }
 
-Task<Status> BlockTransfer::WriteMatchingBlocks(ImageBlocks blocks) {
+Task<Status> BlockTransfer::WriteMatchingBlocks(ImageBlocks blocks, SnapshotId id) {
+  if (id != 0) return owner_.Detach(layers_.RepairSnapshot(id, std::move(blocks), &restorer_));
   return owner_.Detach(ImportMatchingBlocks(std::move(blocks)));
 }
 

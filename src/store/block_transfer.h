@@ -61,8 +61,8 @@ class BlockTransfer {
   // copy.
   Task<Status> WriteIntactBlocks(std::vector<ImageBlocks> batch);
   // V7. Restores each damaged block whose expected checksum one of `blocks` matches, whatever their
-  // age.
-  Task<Status> WriteMatchingBlocks(ImageBlocks blocks);
+  // age: in snapshot `id`, or in the present contents if that is zero.
+  Task<Status> WriteMatchingBlocks(ImageBlocks blocks, SnapshotId id = 0);
   // As WriteImage for the holes of `blocks` alone. It needs no disk space, and advances no copy.
   Task<Status> WriteHoles(ImageBlocks blocks);
   // Replaces the damaged or different blocks of snapshot `id`. Fails with kNotFound if the replica

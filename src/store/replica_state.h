@@ -53,7 +53,7 @@ struct Checkpoint {
   RequestTable request_table;
 };
 
-// The ReplicaHints::scrub_time of an image from before log version 4, until its first scrub.
+// The ReplicaHints::scrub_time of an image that an earlier release has left unverified (V6).
 inline constexpr int64_t kOverdueScrubTime = 1;
 
 // What the store keeps for a replica's roles. A restart may return an earlier value.

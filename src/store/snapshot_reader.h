@@ -6,6 +6,7 @@
 
 namespace cleat {
 
+struct ChangeFilter;
 class Checkpointer;
 struct Layer;
 
@@ -50,11 +51,17 @@ class SnapshotReader {
  private:
   // Returns the seq of the first record after snapshot `id`, if that record is final.
   std::optional<Seq> FindFinalCut(SnapshotId id) const;
-  // Overlays the records before the cut on the head, for a checkpoint that is late or lacks space.
-  // Returns nothing if the snapshot is frozen, or if the head cannot provide it.
+  // The same, if the head and the records before the cut form the snapshot.
+  std::optional<Seq> FindCutAboveHead(SnapshotId id) const;
+  // These two overlay those records on the head, for a checkpoint that is late or lacks space. They
+  // return nothing if the snapshot is frozen, or if the head cannot provide it.
+  Task<std::optional<SnapshotChanges>> ScanBeforeCut(SnapshotId id, SnapshotId base_id,
+                                                     ByteRange range);
   Task<std::optional<Buffer>> ReadBeforeCut(SnapshotId id, ByteRange range, WorkClass work_class);
   Result<Layer> FindLayer(SnapshotId id) const;
   Task<Result<Buffer>> ReadLayer(SnapshotId id, ByteRange range, WorkClass work_class);
+  Result<ChangeFilter> MakeChangeFilter(SnapshotId base_id) const;
+  Task<Result<SnapshotChanges>> ScanChanges(SnapshotId id, SnapshotId base_id, ByteRange range);
   Task<Result<SnapshotChanges>> ScanLayers(SnapshotId id, SnapshotId base_id, ByteRange range,
                                            uint64_t max_data_bytes);
   Task<Result<RangeDigest>> DigestChanges(SnapshotId id, SnapshotId base_id, ByteRange range,

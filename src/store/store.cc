@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 #include <deque>
@@ -111,6 +112,7 @@ class LocalStore final : public Store {
   Task<Status> AddClone(std::shared_ptr<LocalReplica> source, SnapshotId id, ChunkId chunk,
                         ReplicaId replica_id);
   void RecoverSharedFiles();
+  void RecoverFreedBytes();
   Status ReplayEntry(std::shared_ptr<LogEntry> entry, RecoveredState& state);
   Status RebuildReplicas(std::vector<std::shared_ptr<LogEntry>> entries);
   Task<Status> RecoverOverflowFile(std::string name);
@@ -214,6 +216,21 @@ void LocalStore::RecoverSharedFiles() {
   }
 }
 
+// Y8. No summary records what the SharedLayerReclaimer has freed. Its next pass corrects this
+// bound.
+void LocalStore::RecoverFreedBytes() {
+  absl::flat_hash_set<std::string_view> names;
+  for (const auto& [chunk, replica] : replicas_) {
+    for (const std::shared_ptr<Image>& image : replica->GetImageStack().GetImages()) {
+      if (!image->IsShared() || !names.insert(image->GetFileName()).second) continue;
+      const Result<FileAttributes> file = images_.disk.GetAttributes(image->GetFileName());
+      const uint64_t summary_bytes = image->GetSummary().allocated_bytes;
+      if (file.ok() && file->allocated_bytes < summary_bytes)
+        image->RaiseFreedBytes(summary_bytes - file->allocated_bytes);
+    }
+  }
+}
+
 Task<Status> LocalStore::RecoverOverflowFile(std::string name) {
   CLEAT_CO_ASSIGN_OR_RETURN(const auto file, co_await OverflowFile::Open(images_.disk, name));
   if (file->GetEntries().empty()) unusable_files_.push_back(std::move(name));
@@ -252,6 +269,7 @@ Task<Status> LocalStore::Recover(std::vector<std::shared_ptr<LogEntry>> entries,
     co_await version_checks.WaitUntilBelow(kUrgentDepth);
   }
   CLEAT_CO_RETURN_IF_ERROR(co_await version_checks.Drain());
+  RecoverFreedBytes();
   TaskWindow overflow_reads;
   for (const std::string& name : files) {
     if (!IsOwnFile(name, kOverflowFileSuffix)) continue;

@@ -216,7 +216,7 @@ class SimulatedDrive::SimulatedDisk final : public Disk {
   Result<FileAttributes> GetAttributes(const std::string& name) override {
     const FileContents* file = drive_.FindFile(name);
     if (file == nullptr) return MakeNotFoundError(name);
-    return FileAttributes{file->GetId(), file->GetSize()};
+    return FileAttributes{file->GetId(), file->GetSize(), file->GetAllocatedBytes()};
   }
 
   Result<DiskSpace> GetSpace() override {

@@ -281,10 +281,11 @@ bool Primary::HasBlockedFollower() const {
 }
 
 PrimaryReport Primary::BuildReport() const {
+  const bool includes_learners = !serving_ || !serving_->DelaysLearners();
   return {.chunk = replica_.GetChunk(),
           .epoch = epoch_,
           .phase = phase_,
-          .in_sync = log_ ? group_.ListInSync() : std::vector<InSyncReplica>(),
+          .in_sync = log_ ? group_.ListInSync(includes_learners) : std::vector<InSyncReplica>(),
           .damage_level = serving_ ? serving_->GetDamageLevel() : proto::NO_DAMAGE,
           .request_count = request_count_,
           .request_bytes = request_bytes_,

@@ -209,11 +209,11 @@ bool ReplicaGroup::CanRebuildLogFromVoters(Instant now) const {
          });
 }
 
-std::vector<InSyncReplica> ReplicaGroup::ListInSync() const {
+std::vector<InSyncReplica> ReplicaGroup::ListInSync(bool includes_learners) const {
   std::vector<InSyncReplica> replicas = {
       {replica_.GetId(), replica_.GetContext().options.boot_count}};
   for (const Link& link : links_) {
-    if (link->IsInSync()) {
+    if (link->IsInSync() && (includes_learners || link->IsVoter())) {
       replicas.push_back({link->GetMember().replica_id, link->GetStatus().boot_count});
     }
   }

@@ -68,7 +68,7 @@ class ReplicaGroup {
   bool CanRebuildLogFromVoters(Instant now) const;
   // Whether one voter is partial, and the other lacks records that it has held by P2.
   bool HasRolledBackVoter() const;
-  std::vector<InSyncReplica> ListInSync() const;
+  std::vector<InSyncReplica> ListInSync(bool includes_learners) const;
 
  private:
   void AddLink(const Member& member);

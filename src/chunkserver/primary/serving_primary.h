@@ -58,6 +58,10 @@ class ServingPrimary final : private Sequencer::Host {
   // For a planned handover: admits no more writes.
   void StopAdmitting() { is_admitting_ = false; }
   bool HasUncommitted() const { return sequencer_.HasUncommitted(); }
+  // V6. A learner could replace the last member that has the right version of a block.
+  bool DelaysLearners() const {
+    return copy_comparisons_.IsRunning() && verifier_.CanVerifyImage();
+  }
   proto::DamageLevel GetDamageLevel() const {
     if (verifier_.HasUnrepairedDifference()) return proto::UNREPAIRABLE_DAMAGE;
     const proto::DamageLevel level = damage_repairer_.GetDamageLevel();

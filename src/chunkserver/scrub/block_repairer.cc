@@ -53,7 +53,7 @@ Task<Status> BlockRepairer::CopyFromSources(size_t target, const RangeDigest& da
   }
   if (!ranges.IsEmpty() && failure.ok()) failure = co_await MergeFragments(target, ranges);
   for (size_t source = 1; source < kReplicaCount && target == 0; ++source) {
-    if (ranges.IsEmpty() || members_.IsAvailable(source) || members_.IsSnapshotSelected()) continue;
+    if (ranges.IsEmpty() || members_.IsAvailable(source)) continue;
     // After a failure, the voter still counts as absent.
     std::ignore = co_await CopyMatchingBlocks(group_.GetVoters()[source - 1], ranges);
   }
@@ -141,6 +141,8 @@ Task<Status> BlockRepairer::MergeFragments(size_t target, RangeSet& ranges) {
 
 Task<Status> BlockRepairer::CopyMatchingBlocks(ReplicaGroup::Link voter, RangeSet& ranges) {
   ShardContext& context = replica_.GetContext();
+  const SnapshotId snapshot_id = members_.GetSelectedSnapshotId();
+  const SnapshotId frozen_id = snapshot_id != 0 ? snapshot_id - 1 : kMaxSnapshotId;
   // Its image, and then that with the records that it knows to be stable.
   std::vector<Seq> seqs(1, 0);
   if (const StatusMessage& status = voter->GetStatus();
@@ -161,13 +163,14 @@ Task<Status> BlockRepairer::CopyMatchingBlocks(ReplicaGroup::Link voter, RangeSe
           const Packet<ImageHeader> image,
           co_await context.rpc.Call(
               voter->GetChannel(Lane::kRepair), kReadImage,
-              {.body = request, .trailer = EncodeReceiverState({}, kMaxSnapshotId)},
+              {.body = request, .trailer = EncodeReceiverState({}, frozen_id)},
               kStallTimeout + 4 * voter->GetDiskLatency()));
       CLEAT_CO_ASSIGN_OR_RETURN(const ImageBlocks blocks,
                                 DecodeImage(image.body, image.payload, image.trailer.view()));
       if (blocks.range.offset != rest.offset) co_return Status(StatusCode::kInvalidArgument);
-      CLEAT_CO_RETURN_IF_ERROR(co_await replica_.ChangeImage(
-          [&](BlockTransfer& transfer) { return transfer.WriteMatchingBlocks(blocks); }));
+      CLEAT_CO_RETURN_IF_ERROR(co_await replica_.ChangeImage([&](BlockTransfer& transfer) {
+        return transfer.WriteMatchingBlocks(blocks, snapshot_id);
+      }));
       CLEAT_CO_ASSIGN_OR_RETURN(const uint64_t end,
                                 co_await UpdateDamage(0, blocks.range.Intersect(rest), ranges));
       rest = ByteRange::FromBounds(end, rest.end());

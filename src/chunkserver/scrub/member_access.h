@@ -32,6 +32,7 @@ class MemberAccess {
     return sequencer_.GetCommittedSnapshots().GetLatestId();
   }
   bool IsAvailable(size_t index) const;
+  bool HasLearner() const { return group_.GetLinks().size() > group_.GetVoters().size(); }
   std::string DescribeReplica(size_t index) const;
   Task<Result<std::vector<ByteRange>>> ListDamage(size_t index);
   // Lets each replica record the step. One that misses it repeats the step if it becomes primary.
@@ -42,6 +43,7 @@ class MemberAccess {
     checkpoint_limit_ = std::min(checkpoint_limit_, sequencer_.GetStableSeq());
   }
   bool IsSnapshotSelected() const { return snapshot_.id != 0; }
+  SnapshotId GetSelectedSnapshotId() const { return snapshot_.id; }
   // Later digests cover the blocks that the snapshot shares with its base too.
   void DeselectBase() { snapshot_.base_id = 0; }
   Task<Result<RangeDigest>> ComputeDigest(size_t index, ByteRange range, uint64_t max_read_bytes);

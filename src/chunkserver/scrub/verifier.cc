@@ -213,9 +213,13 @@ Task<> Verifier::RunScrubs() {
   }
 }
 
-bool Verifier::HasUncomparedCopy() const {
+bool Verifier::CanVerifyImage() const {
   return replica_.GetStored().GetHints().IsUnverified() && members_.IsAvailable(1) &&
-         members_.IsAvailable(2) &&
+         members_.IsAvailable(2);
+}
+
+bool Verifier::HasUncomparedCopy() const {
+  return CanVerifyImage() &&
          compared_export_count_ != replica_.GetStored().GetBlockTransfer().CountUnverifiedExports();
 }
 
@@ -223,7 +227,9 @@ Task<> Verifier::RunCopyComparisons() {
   ShardContext& context = replica_.GetContext();
   while (replica_.GetStored().GetHints().IsUnverified()) {
     co_await Sleep(context.runtime.clock, kSharedRetryDelay);
-    if (!HasUncomparedCopy()) continue;
+    const bool delays_learner =
+        members_.HasLearner() && CanVerifyImage() && !HasUnrepairedDifference();
+    if (!HasUncomparedCopy() && !delays_learner) continue;
     const uint64_t count = replica_.GetStored().GetBlockTransfer().CountUnverifiedExports();
     if (!(co_await CompareCopies()).ok()) continue;
     compared_export_count_ = count;
@@ -242,7 +248,7 @@ Task<Status> Verifier::CompareCopies() {
     are_independent &=
         last[index].origins.IsIndependentOf(last[(index + 1) % kReplicaCount].origins);
   }
-  if (are_independent) co_return Status();
+  if (are_independent && !members_.HasLearner()) co_return Status();
   for (uint64_t offset = replica_.GetScrubOffset(); offset < kChunkBytes;) {
     CLEAT_CO_ASSIGN_OR_RETURN(const Step step, co_await VerifyStep(offset, kCopyStepBytes));
     offset = step.next_offset;

@@ -42,10 +42,12 @@ class Verifier {
   Task<Result<Step>> VerifyStep(uint64_t offset, uint64_t max_read_bytes);
   // Verifies the whole chunk about once in each scrub interval. Never completes.
   Task<> RunScrubs();
+  // V6. Whether the local blocks have origins, and all members are in sync.
+  bool CanVerifyImage() const;
   // V6. Whether all members are in sync, but one may have copied unverified blocks from another.
   // The two could then not prove a block without the third.
   bool HasUncomparedCopy() const;
-  // Ends that state, at the rate of a copy.
+  // Ends that state, and verifies the image for a learner, at the rate of a copy.
   Task<> RunCopyComparisons();
 
  private:
@@ -61,7 +63,7 @@ class Verifier {
   // Repairs the corrupt ranges of `digests`, and returns the findings.
   Task<std::vector<std::string>> RepairDamage(const Digests& digests);
   Task<Result<Digests>> ComputeDigests(ByteRange range, uint64_t max_read_bytes);
-  // Scrubs the rest of the chunk if any two members have a common origin.
+  // Scrubs the rest of the chunk if any two members have a common origin, or a learner exists.
   Task<Status> CompareCopies();
   // Advances `offset` to the end of the chunk, or to the step that fails.
   Task<Status> ScrubOnce(uint64_t& offset);

@@ -31,12 +31,17 @@ bool HasQueuedRepairs(const NodeState* node) {
 // blocks.
 bool MayShareBlocks(ClusterState& state, ChunkId chunk, const NodeState& node) {
   const uint64_t root_id = state.FindVolume(chunk.volume)->record.clone_root_id();
-  return root_id == 0 || std::ranges::any_of(state.GetVolumesByName(), [&](const auto& entry) {
-           const VolumeId id = entry.second->GetId();
-           return id != chunk.volume &&
-                  (id.value == root_id || entry.second->record.clone_root_id() == root_id) &&
-                  node.chunks.contains({id, chunk.index});
-         });
+  return std::ranges::any_of(state.GetVolumesByName(), [&](const auto& entry) {
+    const VolumeState& other = *entry.second;
+    const VolumeId id = other.GetId();
+    if (id == chunk.volume || !node.chunks.contains({id, chunk.index})) return false;
+    const uint64_t other_root_id = other.record.clone_root_id();
+    if (root_id != 0) return id.value == root_id || other_root_id == root_id;
+    // Its source is unknown, but is older and has had a snapshot.
+    return (id < chunk.volume && other.record.snapshot_id() != 0) ||
+           std::ranges::any_of(other.chunks.at(chunk.index).record.replicas,
+                               &ReplicaRecord::IsCloned);
+  });
 }
 
 }  // namespace

@@ -207,14 +207,16 @@ Task<Result<Empty>> SnapshotService::DeleteSnapshot(proto::DeleteSnapshotRequest
 bool SnapshotService::HasCreationTimedOut(const VolumeState& volume, uint64_t identity) {
   const SnapshotMarker& marker = GetMarker(volume.GetId());
   Waiters& waiters = waiters_[volume.GetId()];
-  if (marker.HasTimedOut(identity) ||
-      (waiters.identities.contains(identity) && marker.HasTimedOut(waiters.pending_identity))) {
+  const auto waiter = waiters.start_times.find(identity);
+  const bool is_late = waiter != waiters.start_times.end() &&
+                       context_.Now() >= waiter->second + kSnapshotTimeout / 4;
+  if (marker.HasTimedOut(identity) || (is_late && marker.HasTimedOut(waiters.pending_identity))) {
     return true;
   }
   if (GetPendingSnapshotId(volume.record) != 0) {
     const uint64_t pending_identity = volume.record.snapshots().rbegin()->identity();
     if (waiters.pending_identity != pending_identity) waiters = {pending_identity};
-    waiters.identities.insert(identity);
+    waiters.start_times.try_emplace(identity, context_.Now());
   }
   return false;
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "controller/snapshots/snapshot_marker.h"
 #include "rpc/admin.pb.h"
@@ -29,10 +28,10 @@ class SnapshotService {
   // The creations that have waited for a volume's last pending snapshot.
   struct Waiters {
     uint64_t pending_identity = 0;
-    std::set<uint64_t> identities;
+    std::map<uint64_t, Instant> start_times;  // By identity.
   };
 
-  // A creation fails together with the snapshot that it has waited for. It would otherwise begin
+  // A creation fails together with the snapshot that it has waited for, if it would otherwise begin
   // too late for its command to learn the result.
   bool HasCreationTimedOut(const VolumeState& volume, uint64_t identity);
   // Fails with kUnavailable if the volume is restored, and its chunks do not answer in time.

@@ -150,15 +150,16 @@ class UringDisk final : public Disk {
 
   Result<FileAttributes> GetAttributes(const std::string& name) override {
     struct statx file = {};
-    if (statx(fd_->get(), name.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_BTIME | STATX_SIZE,
-              &file) != 0) {
+    if (statx(fd_->get(), name.c_str(), AT_STATX_DONT_SYNC,
+              STATX_INO | STATX_BTIME | STATX_SIZE | STATX_BLOCKS, &file) != 0) {
       return Status::FromErrno(errno, "stat " + GetPath(name));
     }
     // Inode numbers are reused. The creation time is zero if the file system stores none.
     const uint64_t creation_time_ns =
         file.stx_btime.tv_sec * uint64_t{1'000'000'000} + file.stx_btime.tv_nsec;
     return FileAttributes{(std::rotl<uint64_t>(file.stx_ino, 32) ^ creation_time_ns) | 1,
-                          file.stx_size};
+                          file.stx_size,
+                          (file.stx_mask & STATX_BLOCKS) != 0 ? file.stx_blocks * 512 : UINT64_MAX};
   }
 
   Result<DiskSpace> GetSpace() override {

@@ -1,8 +1,10 @@
 #include "store/image/image.h"
 
 #include <algorithm>
+#include <bitset>
 #include <cstring>
 #include <limits>
+#include <map>
 #include <ranges>
 
 #include "base/blocks.h"
@@ -613,7 +615,8 @@ Task<Result<std::vector<BlockRun>>> Image::ListChangedRuns(ByteRange range, Chan
   if (owner == nullptr || owner->number_ < filter.first_number) co_return runs;
   auto loaded = co_await owner->LoadPage(page_index);
   if (loaded.status().code() == StatusCode::kIoError) {
-    runs.push_back({range, owner->summary_.GetSeqBound(page_index), /*has_data=*/true});
+    runs.push_back({range, owner->summary_.GetSeqBound(page_index), /*has_data=*/true,
+                    /*has_unreadable_page=*/true});
     co_return runs;
   }
   CLEAT_CO_ASSIGN_OR_RETURN(const auto page, std::move(loaded));
@@ -622,31 +625,44 @@ Task<Result<std::vector<BlockRun>>> Image::ListChangedRuns(ByteRange range, Chan
     const BlockState state = table.GetState(offset);
     const bool has_data = state != BlockState::kHole;
     if (state == BlockState::kInherited && table.GetOwner(offset) < filter.first_number) continue;
-    if (!has_data && table.GetSeq(offset) <= filter.discarded_after) continue;
-    if (runs.empty() || runs.back().range.end() != offset || runs.back().has_data != has_data) {
+    const Seq seq = table.GetSeq(offset);
+    if (!has_data && (seq == 0 ? !filter.includes_unwritten : seq <= filter.discarded_after))
+      continue;
+    if (runs.empty() || runs.back().range.end() != offset || runs.back().has_data != has_data ||
+        (!has_data && (runs.back().seq == 0) != (seq == 0))) {
       runs.push_back({.range = {offset, 0}, .has_data = has_data});
     }
     runs.back().range.length += kBlockBytes;
-    runs.back().seq = std::max(runs.back().seq, table.GetSeq(offset));
+    runs.back().seq = std::max(runs.back().seq, seq);
   }
   co_return runs;
 }
 
 Task<> Image::CollectHiddenBlocks(const Image& layer, ByteRange span, RangeSet& hidden) {
   const uint64_t page_index = span.offset / kTablePageSpanBytes;
-  Image* const owner = stack_.FindPageOwner(page_index, number_);
-  if (owner == nullptr || owner->number_ <= layer.number_) co_return;
-  const auto page = co_await owner->LoadPage(page_index);
-  if (!page.ok()) co_return;
-  const TablePage& table = (*page)->table;
-  for (uint64_t offset = span.offset; offset < span.end(); offset += kBlockBytes) {
-    const BlockState state = table.GetState(offset);
-    if (state == BlockState::kDamaged) continue;
-    if (state == BlockState::kInherited) {
-      const Image* const source = stack_.FindPageOwner(page_index, table.GetOwner(offset));
-      if (source == nullptr || source->number_ <= layer.number_) continue;
+  // After a read error, InheritPage names a layer that may have inherited the block itself.
+  using BlockSet = std::bitset<kTablePageSpanBytes / kBlockBytes>;
+  std::map<LayerNumber, BlockSet, std::greater<>> blocks_by_owner = {{number_, ~BlockSet()}};
+  BlockSet hidden_blocks;
+  for (bool is_first = true; !blocks_by_owner.empty(); is_first = false) {
+    const auto entry = blocks_by_owner.extract(blocks_by_owner.begin());
+    Image* const owner = stack_.FindPageOwner(page_index, entry.key());
+    if (owner == nullptr || owner->number_ <= layer.number_) break;
+    const auto page = co_await owner->LoadPage(page_index);
+    if (!page.ok()) continue;
+    const TablePage& table = (*page)->table;
+    for (size_t index = 0; index < hidden_blocks.size(); ++index) {
+      if (!entry.mapped()[index]) continue;
+      const uint64_t offset = span.offset + index * kBlockBytes;
+      if (const BlockState state = table.GetState(offset); state == BlockState::kInherited) {
+        blocks_by_owner[std::min(table.GetOwner(offset), owner->number_ - 1)].set(index);
+      } else {
+        hidden_blocks[index] = state != BlockState::kDamaged || !is_first;
+      }
     }
-    hidden.Insert({offset, kBlockBytes});
+  }
+  for (size_t index = 0; index < hidden_blocks.size(); ++index) {
+    if (hidden_blocks[index]) hidden.Insert({span.offset + index * kBlockBytes, kBlockBytes});
   }
 }
 
@@ -663,6 +679,7 @@ void Image::ShareFile(Image& other) {
   if (!other.sharing_token_) other.sharing_token_ = std::make_shared<uint64_t>();
   sharing_token_ = other.sharing_token_;
   summary_ = other.summary_;
+  min_file_bytes_ = other.min_file_bytes_;
   stack_.AddFrozenPages(*this);
 }
 

@@ -53,12 +53,14 @@ struct BlockRun {
   ByteRange range;
   Seq seq = 0;  // No record after this seq changed them.
   bool has_data = false;
+  bool has_unreadable_page = false;  // Only from ListChangedRuns. The other two are then bounds.
 };
 
 // Selects what has changed above some layer. By default it selects all data, and no hole.
 struct ChangeFilter {
   LayerNumber first_number = 0;  // Of the images whose data counts.
   Seq discarded_after = kUnknownSeq;
+  bool includes_unwritten = false;  // The holes with seq zero, in runs of their own.
 };
 
 struct CachedTablePage {

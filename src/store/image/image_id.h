@@ -21,6 +21,10 @@ constexpr uint64_t GetImageFileId(uint64_t image_id) {
   return image_id & ((uint64_t{1} << kImageShardShift) - 1);
 }
 
+// Before release 0.2.0 the counter started at zero, so all members could have one ID. This also
+// holds for one pseudorandom start in 8,192.
+constexpr bool IsSequentialImageId(uint64_t image_id) { return (image_id & UINT32_MAX) < 1 << 18; }
+
 // Image IDs can repeat on other disks, so a table has an ID whose high half is random. It is not
 // zero.
 constexpr uint64_t MakeTableId(uint64_t image_id, uint64_t random_bits) {

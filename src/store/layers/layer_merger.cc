@@ -66,7 +66,18 @@ ByteRange ClipAtBoundary(ByteRange range, const RangeSet& ranges) {
 Task<Status> MoveRuns(Image& source, const std::vector<BlockRun>& runs, const HiddenBlocks& hidden,
                       ImageUpdate& update) {
   TaskWindow moves;
+  Status status;
   for (const BlockRun& run : runs) {
+    if (!status.ok() || moves.HasFailed()) break;
+    // An earlier merge may have marked these as hidden, if it could not read its table page.
+    if (!run.has_data && run.seq == 0) {
+      status = co_await update.DiscardBlocks(run.range, run.seq);
+      continue;
+    }
+    if (run.has_unreadable_page && !hidden.ranges.Contains(run.range)) {
+      status = update.FailOnReadError(run.range);
+      continue;
+    }
     for (ByteRange rest = run.range; !rest.empty() && !moves.HasFailed();) {
       const uint64_t max_bytes =
           run.has_data ? update.GetScheduler().LimitOperationBytes(kMaxRunBytes) : rest.length;
@@ -81,7 +92,8 @@ Task<Status> MoveRuns(Image& source, const std::vector<BlockRun>& runs, const Hi
       rest = ByteRange::FromBounds(part.end(), rest.end());
     }
   }
-  co_return co_await moves.Drain();
+  CLEAT_CO_RETURN_IF_ERROR(co_await moves.Drain());
+  co_return status;
 }
 
 }  // namespace
@@ -185,8 +197,9 @@ Task<Result<LayerMerger::Step>> LayerMerger::PlanStep(Image& upper) {
     if (span.empty()) break;
     next_offset_ = span.end();
     co_await context_.images.scheduler.WaitForSlice(WorkClass::kRepair);
-    CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<BlockRun> runs,
-                              co_await upper.ListChangedRuns(span, {upper.GetNumber(), 0}));
+    CLEAT_CO_ASSIGN_OR_RETURN(
+        const std::vector<BlockRun> runs,
+        co_await upper.ListChangedRuns(span, {upper.GetNumber(), 0, /*includes_unwritten=*/true}));
     for (const BlockRun& run : runs) step.data_bytes += run.has_data ? run.range.length : 0;
     std::ranges::copy(runs, std::back_inserter(step.runs));
     step.spans.Insert(span);
@@ -208,6 +221,8 @@ Task<Status> LayerMerger::MoveNextSpans(Image& lower, Image& upper) {
     // This frees as much as the step would have, and needs no space.
     CLEAT_COVER("store_freed_hidden_blocks");
     for (const BlockRun& run : step.runs) {
+      // An unreadable page may inherit blocks from `lower`.
+      if (run.has_unreadable_page || (!run.has_data && run.seq == 0)) continue;
       CLEAT_CO_RETURN_IF_ERROR(co_await lower.FreeBlocks(run.range));
     }
   }

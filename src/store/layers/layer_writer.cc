@@ -9,6 +9,7 @@
 #include "store/damage_tracker.h"
 #include "store/replica/metadata_writer.h"
 #include "store/replica/replica_image.h"
+#include "store/transfer/damaged_run_restorer.h"
 
 namespace cleat {
 namespace {
@@ -214,18 +215,20 @@ Task<Status> LayerWriter::UpdateLayer(Image& image, const RangeSet& written, boo
   co_return Status();
 }
 
-Task<Status> LayerWriter::RepairSnapshot(SnapshotId id, ImageBlocks blocks) {
+Task<Status> LayerWriter::RepairSnapshot(SnapshotId id, ImageBlocks blocks,
+                                         DamagedRunRestorer* matcher) {
   const Semaphore::Permit lock = co_await AcquireLock();
-  CLEAT_CO_ASSIGN_OR_RETURN(const std::vector<ImportedRun> runs,
+  CLEAT_CO_ASSIGN_OR_RETURN(std::vector<ImportedRun> runs,
                             co_await DecodeBlocks(context_.images.scheduler, blocks));
   CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
   const Layer* layer = layers_.FindSnapshot(id);
-  if (layer == nullptr || !blocks.cut.Contains(id)) {
+  if (layer == nullptr || (matcher == nullptr && !blocks.cut.Contains(id))) {
     co_return Status(StatusCode::kNotFound, "a replica of chunk {} has no snapshot {}",
                      metadata_.GetChunk(), id);
   }
   Image& image = image_.GetStack().GetImage(layer->number);
   const ChunkView view = image_.MakeLayerView(*layer, {WorkClass::kRepair});
+  if (matcher != nullptr) runs = co_await matcher->SelectMatchingBlocks(view, runs);
   std::map<LayerNumber, std::vector<ImportedRun>> repairs;
   for (const ImportedRun& run : runs) {
     if (run.fragments) {

@@ -10,6 +10,8 @@
 
 namespace cleat {
 
+class DamagedRunRestorer;
+
 // Changes the frozen layers of one replica, and keeps its ImageStack and its LayerList in step.
 // Every returned Task must be awaited.
 class LayerWriter {
@@ -25,8 +27,9 @@ class LayerWriter {
   // records. Returns whether there was any. The caller saves the metadata.
   bool MarkDeletedLayers(const SnapshotTable& snapshots);
   // Y5. Replaces those blocks of snapshot `id` that are damaged or differ, each in the layer that
-  // owns it.
-  Task<Status> RepairSnapshot(SnapshotId id, ImageBlocks blocks);
+  // owns it. With a `matcher`, `blocks` may be of any age, and only its selection is written (V7).
+  Task<Status> RepairSnapshot(SnapshotId id, ImageBlocks blocks,
+                              DamagedRunRestorer* matcher = nullptr);
 
   // ---- These require the image's lock, and the caller saves the metadata.
 

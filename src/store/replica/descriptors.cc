@@ -4,6 +4,7 @@
 #include <limits>
 #include <numeric>
 
+#include "store/image/image_id.h"
 #include "store/log/run_encoding.h"
 
 namespace cleat {
@@ -29,9 +30,10 @@ constexpr uint32_t kHasCompactRequestTables = 1 << 17;
 constexpr uint32_t kHasRequestTableFile = 1 << 18;
 constexpr uint32_t kHasTableId = 1 << 19;  // From log version 5 on. It follows the unfreed blocks.
 constexpr uint32_t kHasNoVersion1Pages = 1 << 20;
-constexpr uint32_t kHasSeqBounds = 1 << 21;     // They follow the generations.
-constexpr uint32_t kHasLayerList = 1 << 22;     // It follows the damage fields.
-constexpr uint32_t kHasLayerOrigins = 1 << 23;  // They follow the layer list.
+constexpr uint32_t kHasSeqBounds = 1 << 21;        // They follow the generations.
+constexpr uint32_t kHasLayerList = 1 << 22;        // It follows the damage fields.
+constexpr uint32_t kHasLayerOrigins = 1 << 23;     // They follow the layer list.
+constexpr uint32_t kTracksImageOrigins = 1 << 24;  // From release 0.4.0 on. It adds no field.
 
 // Far more than a primary admits.
 constexpr uint64_t kMaxRequestTableWords = 1 << 20;
@@ -156,6 +158,14 @@ bool ConsumeStartedLog(std::string_view& bytes, size_t run_count, ReplicaMetadat
   return ConsumeArray(runs, runs.size() / sizeof(LogRun), metadata.started_runs);
 }
 
+// V6. Whether another member's file would have passed as one of the replica's images.
+bool HasSequentialImageId(const ReplicaMetadata& metadata) {
+  return (!metadata.image.mapped_pages.empty() || !metadata.layers.frozen.empty()) &&
+         (IsSequentialImageId(metadata.image_id) ||
+          std::ranges::any_of(metadata.layers.origins, IsSequentialImageId,
+                              &LayerOrigin::image_id));
+}
+
 std::optional<Descriptor> DecodeMetadata(std::string_view bytes) {
   const auto header = ConsumeStruct<MetadataHeader>(bytes);
   if (!header || !IsValidSeq(header->checkpoint_seq)) return std::nullopt;
@@ -212,6 +222,11 @@ std::optional<Descriptor> DecodeMetadata(std::string_view bytes) {
   }
   // Before log version 4, known damage was only in memory. An overdue scrub finds it again.
   if ((header->flags & kHasImageFields) == 0 && !metadata.image.mapped_pages.empty()) {
+    metadata.hints.scrub_time = kOverdueScrubTime;
+  }
+  // Release 0.3.0 upgraded such images without a comparison.
+  if ((header->flags & kTracksImageOrigins) == 0 && HasSequentialImageId(metadata) &&
+      !metadata.hints.IsUnverified()) {
     metadata.hints.scrub_time = kOverdueScrubTime;
   }
   auto table = DecodeRequestTable(bytes.substr(0, header->request_table_bytes), header->flags);
@@ -296,18 +311,18 @@ std::string EncodeDescriptor(const ReplicaMetadata& metadata) {
       .allocated_bytes = metadata.image.allocated_bytes,
       .copy_target_seq = metadata.copy_target ? metadata.copy_target->seq : 0,
       .copy_offset = metadata.copy_offset,
-      .flags = kHasStableEpoch | kHasGenerationRuns | kHasCompactRequestTables |
-               (has_layer_list ? kHasLayerList : 0) | (has_hints ? kHasHints : 0) |
-               (metadata.layers.origins.empty() ? 0 : kHasLayerOrigins) |
-               (metadata.unfreed.range.empty() ? 0 : kHasUnfreedBlocks) |
-               (metadata.is_updating_image ? kIsUpdatingImage : 0) |
-               (has_floor_fields ? kHasFloorFields : 0) |
-               (has_damage_fields ? kHasDamageFields : 0) |
-               (has_image_fields ? kHasImageFields : 0) |
-               (metadata.image.table_id != 0 ? kHasTableId : 0) |
-               (metadata.image.has_version1_pages ? 0 : kHasNoVersion1Pages) |
-               (metadata.image.seq_bounds.empty() ? 0 : kHasSeqBounds) |
-               (metadata.has_request_table_file ? kHasRequestTableFile : 0),
+      .flags =
+          kHasStableEpoch | kHasGenerationRuns | kHasCompactRequestTables | kTracksImageOrigins |
+          (has_layer_list ? kHasLayerList : 0) | (has_hints ? kHasHints : 0) |
+          (metadata.layers.origins.empty() ? 0 : kHasLayerOrigins) |
+          (metadata.unfreed.range.empty() ? 0 : kHasUnfreedBlocks) |
+          (metadata.is_updating_image ? kIsUpdatingImage : 0) |
+          (has_floor_fields ? kHasFloorFields : 0) | (has_damage_fields ? kHasDamageFields : 0) |
+          (has_image_fields ? kHasImageFields : 0) |
+          (metadata.image.table_id != 0 ? kHasTableId : 0) |
+          (metadata.image.has_version1_pages ? 0 : kHasNoVersion1Pages) |
+          (metadata.image.seq_bounds.empty() ? 0 : kHasSeqBounds) |
+          (metadata.has_request_table_file ? kHasRequestTableFile : 0),
       .run_count = static_cast<uint32_t>(fork_runs.size() + metadata.started_runs.size()),
       .bitmap_word_count = static_cast<uint32_t>(metadata.image.mapped_pages.size()),
       .request_table_bytes = static_cast<uint32_t>(table.size())};

@@ -114,6 +114,11 @@ Task<std::vector<ImportedRun>> DamagedRunRestorer::SelectMatchingBlocks(
   std::shared_ptr<const CheckpointOverlay> overlay = image_.GetApplying();
   if (!overlay) overlay = std::make_shared<CheckpointOverlay>();
   const ChunkView view = image_.MakeView(overlay->extents, {WorkClass::kRepair});
+  co_return co_await SelectMatchingBlocks(view, candidates);
+}
+
+Task<std::vector<ImportedRun>> DamagedRunRestorer::SelectMatchingBlocks(
+    const ChunkView& view, const std::vector<ImportedRun>& candidates) {
   std::vector<ImportedRun> matches;
   for (const ImportedRun& run : candidates) {
     if (!run.has_data || run.is_damaged) continue;

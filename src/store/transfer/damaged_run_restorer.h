@@ -23,6 +23,9 @@ class DamagedRunRestorer {
   Task<> RestoreLoggedBlocks(std::vector<ImportedRun>& runs, Seq valid_at);
   // Returns the blocks of `candidates` that are damaged here, and have the expected checksum.
   Task<std::vector<ImportedRun>> SelectMatchingBlocks(const std::vector<ImportedRun>& candidates);
+  // The same for the blocks of `view`, whose image the caller keeps.
+  Task<std::vector<ImportedRun>> SelectMatchingBlocks(const ChunkView& view,
+                                                      const std::vector<ImportedRun>& candidates);
 
  private:
   Task<Status> RestoreDamagedRun(ImportedRun& run, const ExtentMap& records);

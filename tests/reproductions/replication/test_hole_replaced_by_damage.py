@@ -13,12 +13,14 @@ from testbed.timing import poll_until
 from testbed.units import BLOCK_SIZE, GIB, KIB, MIB, PAGE_SIZE
 
 
-@pytest.mark.parametrize("variant", ["one-sector", "changed-page", "all-sectors"])
+@pytest.mark.parametrize("variant",
+                         ["one-sector", "changed-page", "all-sectors", "changed-all-sectors"])
 def test_copy_replaces_intact_hole_with_damage(variant):
     """K293: A page has a discarded block. While one member is stopped and lags, four bytes of
     another block's entry in that table sector are garbled on the other two members.
     With `changed-page`, the member misses a write to another sector of that table page.
     With `all-sectors`, each sector of that page is garbled.
+    K887: `changed-all-sectors` has both.
     Control: the stopped member does not fall behind."""
     cluster = start_cluster("--controllers", "1", "--log-size", "4MiB")
     cluster.create_volume()
@@ -32,13 +34,13 @@ def test_copy_replaces_intact_hole_with_damage(variant):
     primary, (backup, intact_member) = cluster.get_primary(), cluster.get_backups()
     cluster.stop_node(intact_member)
     if not IS_CONTROL:
-        if variant == "changed-page":
+        if variant.startswith("changed"):
             volume.write_checked(MIB, os.urandom(BLOCK_SIZE))
         write_in_parallel(volume, range(GIB, GIB + 8 * MIB, 256 * KIB), 256 * KIB, 1)
     wait_for_idle_disks(cluster)
     cluster.stop_nodes([primary, backup])
     for name in (primary, backup):
-        for sector_offset in range(0, BLOCK_SIZE, 512) if variant == "all-sectors" else [0]:
+        for sector_offset in range(0, BLOCK_SIZE, 512) if "all-sectors" in variant else [0]:
             write_file_range(find_image(cluster, name), sector_offset + 100, b"bad!")
     cluster.try_start_nodes([primary, backup])
     volume.write_checked(GIB, bytes(page))

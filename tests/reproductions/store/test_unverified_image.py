@@ -261,3 +261,52 @@ def test_two_copies_replace_both_intact_blocks():
     restart_with_copy(cluster, second, writer, offset + BLOCK_SIZE)
     labels = read_labels([offset])
     check_outcome(labels != ["older"], "expected no outdated block")
+
+
+def test_two_drains_replace_both_intact_blocks():
+    """K1012: each member has another outdated block, and both backups are drained in turn.
+    Control: no block is outdated."""
+    cluster = load_old_cluster("4KiB")
+    if not IS_CONTROL:
+        forge_one_block_on_each_member(cluster)
+    start_upgraded_nodes(cluster)
+    backups = cluster.get_backups()
+    for name, rack in zip(backups, ("rack-4", "rack-5")):
+        cluster.add_chunkserver(rack)
+        cluster.run("node", "drain", name)
+    labels = read_labels(WRITTEN_OFFSETS[-3:])
+    check_outcome(labels == ["old"] * 3, f"expected no outdated block; got {labels}")
+
+
+def test_image_that_previous_release_upgraded_serves_stale_data():
+    """K1013: release 0.3.0 has upgraded the images, and no scrub is due. Each member has another
+    outdated block with valid checksums, as after the upgrade of a replaced file. Control: none is
+    outdated."""
+    cluster = load_fixture("upgraded-pages", "--log-size", "16MiB", "--scrub-rate", "4KiB",
+                           "--scrub-interval", "1000000h")
+    if not IS_CONTROL:
+        forge_one_block_on_each_member(cluster)
+    start_upgraded_nodes(cluster)
+    labels = read_labels(WRITTEN_OFFSETS[-3:])
+    check_outcome(labels == ["old"] * 3, f"expected no outdated block; got {labels}")
+
+
+def test_reads_of_uncompared_copy_wait_for_third_member():
+    """K1011: no image is outdated. One backup lags, the other is killed, and the first catches up
+    by a copy. Control: `volume verify` comes first."""
+    cluster = load_old_cluster("4KiB")
+    start_upgraded_nodes(cluster)
+    if IS_CONTROL:
+        cluster.verify_volume()
+    lagging, intact = cluster.get_backups()
+    writer = Volume(is_writer=True, timeout_s=60)
+    cluster.stop_node(lagging)
+    for _ in range(32):
+        writer.write_checked(5 * GIB, b"y" * MIB)
+    cluster.kill_node(intact)
+    cluster.start_child_node(lagging)
+    writer.write_checked(5 * GIB, b"z" * BLOCK_SIZE)
+    status, _ = Volume(timeout_s=10).read_range(WRITTEN_OFFSETS[-1], BLOCK_SIZE)
+    cluster.start_child_node(intact)
+    assert read_labels(WRITTEN_OFFSETS[-1:]) == ["old"]
+    check_outcome(status == "ok", f"expected a read from two members; got '{status}'")

@@ -1,4 +1,4 @@
-"""Clusters whose stored state release 0.1.0 wrote."""
+"""Clusters whose stored state an earlier release wrote."""
 
 import json
 import re

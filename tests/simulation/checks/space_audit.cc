@@ -1,7 +1,11 @@
 #include "simulation/checks/space_audit.h"
 
+#include <map>
+
+#include "base/blocks.h"
 #include "rpc/admin_methods.h"
 #include "rpc/snapshot_methods.h"
+#include "store/image/block_table.h"
 
 namespace cleat {
 namespace {
@@ -33,20 +37,46 @@ Status DeleteSnapshotsAndOtherVolumes(Cluster& cluster, const CheckedVolume& vol
   return {};
 }
 
-Status CheckImageCounts(Cluster& cluster, const CheckedVolume& volume) {
+// Both slots of each block of the layout (K1124), its table page, the summaries and the guard
+// block.
+uint64_t ComputeMaxImageBytes(const CellLayout& layout, uint64_t chunk_index) {
+  uint64_t bytes = 2 * kReservedSummaryBytes + kBlockBytes;
+  for (const CellSpan span : layout.GetRegions()) {
+    const ByteRange range =
+        layout.GetRange(span).Intersect({chunk_index * kChunkBytes, kChunkBytes});
+    if (range.empty()) continue;
+    bytes +=
+        2 * WidenToBlocks(range).length + (range.length / kTablePageSpanBytes + 2) * kBlockBytes;
+  }
+  return bytes;
+}
+
+Status CheckImageFiles(Cluster& cluster, const CheckedVolume& volume) {
   CLEAT_ASSIGN_OR_RETURN(const proto::VolumeInfo info,
                          cluster.RunTask(cluster.GetAdministrator().GetVolume(volume.name)));
+  std::map<std::string, std::map<std::string, uint64_t>> max_bytes_by_node;  // Then by name part.
   for (uint64_t index = 0; const proto::ChunkInfo& chunk : info.chunks()) {
-    const std::string name_part = fmt::format("-chunk-{}-", ChunkId{volume.id, index++});
+    const std::string name_part = fmt::format("-chunk-{}-", ChunkId{volume.id, index});
     for (const std::string& node_name : chunk.replicas()) {
-      const Node* node = cluster.FindNode(node_name);
-      if (node == nullptr) continue;
-      const auto image_count = std::ranges::count_if(
-          node->machine.GetDrive().ListFileNames(),
-          [&](const std::string& name) { return name.find(name_part) != std::string::npos; });
-      if (image_count <= 1) continue;
-      return {StatusCode::kTimeout, "{} keeps {} images named *{}* after all deletions", node_name,
-              image_count, name_part};
+      max_bytes_by_node[node_name][name_part] = ComputeMaxImageBytes(volume.layout, index);
+    }
+    ++index;
+  }
+  for (auto& [node_name, max_bytes] : max_bytes_by_node) {
+    Node* node = cluster.FindNode(node_name);
+    if (node == nullptr) continue;
+    SimulatedDrive& drive = node->machine.GetDrive();
+    for (const std::string& name : drive.ListFileNames()) {
+      if (!name.ends_with(".image")) continue;
+      const auto limit = std::ranges::find_if(max_bytes, [&](const auto& entry) {
+        return name.find(entry.first) != std::string::npos;
+      });
+      const uint64_t bytes = drive.FindFile(name)->GetAllocatedBytes();
+      if (limit == max_bytes.end() || bytes > limit->second) {
+        return {StatusCode::kTimeout, "{} keeps {} with {} bytes after all deletions", node_name,
+                name, bytes};
+      }
+      max_bytes.erase(limit);  // A replica has one image.
     }
   }
   return {};
@@ -59,7 +89,7 @@ Status AuditFreedSpace(Cluster& cluster, const CheckedVolume& volume) {
   Simulation& simulation = cluster.GetSimulation();
   for (const Duration deadline = simulation.GetTime() + kFreeingTimeout;;
        simulation.RunFor(500ms)) {
-    Status status = CheckImageCounts(cluster, volume);
+    Status status = CheckImageFiles(cluster, volume);
     if (status.ok() || simulation.GetTime() >= deadline) return status;
   }
 }

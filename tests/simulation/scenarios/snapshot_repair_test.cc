@@ -38,6 +38,7 @@ class SnapshotRepairTest : public ScenarioTest {
     return CorruptImageBlocks(node.machine.GetDrive(), frozen_block_) == 1;
   }
 
+  void CheckReadFromFullMember(bool loses_checksum);
   void CheckSnapshots() { EXPECT_TRUE(IsOk(cluster->RunTask(snapshots_->CheckAllSnapshots()))); }
 
   std::optional<SnapshotWorkload> snapshots_;
@@ -93,8 +94,7 @@ TEST_F(SnapshotRepairTest, RepairCombinesFragments) {
   EXPECT_EQ(repaired->view(), expected->view());
 }
 
-// K1014.
-TEST_F(SnapshotRepairTest, DISABLED_FullMemberWithTheLastGoodCopyServesASnapshot) {
+void SnapshotRepairTest::CheckReadFromFullMember(bool loses_checksum) {
   constexpr size_t kCellCount = 512;
   StartCluster({.store = {.log_bytes = kMiB}}, kCellCount, 16 * kKiB);
   snapshots_.emplace(*cluster, *volume);
@@ -113,11 +113,28 @@ TEST_F(SnapshotRepairTest, DISABLED_FullMemberWithTheLastGoodCopyServesASnapshot
   for (size_t cell = 1; cell < kCellCount; ++cell) {
     ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({cell, cell + 1}))));
   }
-  for (Node* node : {&FindPrimary(), backups[0]}) ASSERT_TRUE(CorruptFrozenBlock(*node));
+  for (Node* node : {&FindPrimary(), backups[0]}) {
+    ASSERT_TRUE(CorruptFrozenBlock(*node));
+    for (const std::string& name : ListImageNames(*node)) {
+      if (!loses_checksum || name.ends_with(".1.image")) continue;  // The head.
+      for (uint64_t offset = 0; offset < kSectorBytes; ++offset) {
+        node->machine.GetDrive().CorruptByte(name, offset);
+      }
+    }
+  }
   const Status status = read_block(15s).status();
   drive.GetOptions().capacity_bytes = DriveOptions().capacity_bytes;
   ASSERT_TRUE(IsOk(read_block(60s).status()));
   EXPECT_TRUE(IsOk(status)) << "the snapshot's read waited for free space";
+}
+
+// K1014.
+TEST_F(SnapshotRepairTest, FullMemberWithTheLastGoodCopyServesASnapshot) {
+  CheckReadFromFullMember(/*loses_checksum=*/false);
+}
+
+TEST_F(SnapshotRepairTest, DISABLED_FullMemberWithTheLastChecksumServesASnapshot) {
+  CheckReadFromFullMember(/*loses_checksum=*/true);
 }
 
 TEST_F(SnapshotRepairTest, ReadWaitsForRepairOfPrimary) {

@@ -138,6 +138,17 @@ TEST_F(SnapshotTest, SnapshotTimesOutAfterAWriterHasMadeItsCut) {
   CheckSnapshots();
 }
 
+// K1120
+TEST_F(SnapshotTest, CreationSurvivesTheTimeoutOfASnapshotThatItHasBarelyWaitedFor) {
+  WriteAndCreateSnapshot();
+  Task<Result<SnapshotId>> first = StartPendingSnapshot();
+  simulation.RunFor(kSnapshotTimeout - 2s);
+  Task<Result<SnapshotId>> second = snapshots_->CreateSnapshot();
+  EXPECT_EQ(cluster->RunTask(std::move(first)).status().code(), StatusCode::kCancelled);
+  cluster->SetMessageFilter(nullptr);
+  EXPECT_TRUE(IsOk(cluster->RunTask(std::move(second)).status()));
+}
+
 TEST_F(SnapshotTest, RestoredMetadataGetsTheSnapshotsOfTheChunks) {
   const SnapshotId deleted_id = WriteAndCreateSnapshot();
   const SnapshotId kept_id = WriteAndCreateSnapshot();

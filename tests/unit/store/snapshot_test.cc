@@ -17,6 +17,7 @@ class LayerTest : public StoreFixture {
     return last_id_;
   }
   void DeleteSnapshot(SnapshotId id) { CommitMarker(last_id_, {id, id}); }
+  void DeleteSnapshots(SnapshotIdRange ids) { CommitMarker(last_id_, ids); }
 
   std::string ReadSnapshot(SnapshotId id, ByteRange range) {
     const auto bytes = Await(replica_->GetSnapshotReader().Read(id, range, WorkClass::kForeground));
@@ -25,6 +26,7 @@ class LayerTest : public StoreFixture {
 
   std::string ListChanges(SnapshotId id, SnapshotId base_id) {
     const auto changes = Await(replica_->GetSnapshotReader().ListChanges(id, base_id, kWholeChunk));
+    if (!changes.ok()) return std::string(changes.status().message());
     std::string text;
     for (const auto& [range, has_data] : changes->runs) {
       text += fmt::format("{} {}+{};", has_data ? "data" : "hole", range.offset / kBlockBytes,
@@ -48,6 +50,20 @@ class LayerTest : public StoreFixture {
     store_.GetDrive().GetOptions().capacity_bytes = store_.GetDrive().GetUsedBytes();
   }
 
+  // Restarts, which empties the cache of table pages. The next read of layer 1 then fails.
+  void RestartAndFailOneRead() {
+    Restart();
+    SimulatedDrive& drive = store_.GetDrive();
+    drive.SetFilter([this, &drive](const DiskOperation& operation) {
+      if (operation.type != DiskOperationType::kRead) return false;
+      const bool fails =
+          operation.file_name.ends_with(".1.image") && !std::exchange(has_failed_read_, true);
+      drive.GetOptions().read_error_probability = fails ? 1 : 0;
+      return false;
+    });
+  }
+
+  bool has_failed_read_ = false;
   const std::string old_bytes_ = MakeBytes(1, kMiB);
   const std::string new_bytes_ = MakeBytes(2, kMiB);
 
@@ -239,6 +255,26 @@ TEST_F(LayerTest, SnapshotIsReadableWhileItsCheckpointLacksSpace) {
   EXPECT_EQ(replica_->GetState().frozen_id, 0);
 }
 
+// K1061
+TEST_F(LayerTest, ChangesAreListedWhileTheirCheckpointLacksSpace) {
+  Write(0, old_bytes_);
+  TakeSnapshot();
+  Write(kBlockBytes, "in the head");
+  RunCheckpoint();
+  FillDisk();
+  Write(kGiB, old_bytes_);
+  Discard({8 * kBlockBytes, 4 * kBlockBytes + 1});
+  TakeSnapshot();
+  Write(9 * kBlockBytes, "later");
+  Discard({kGiB, 4 * kBlockBytes});
+  TakeSnapshot();
+  Write(2 * kGiB, "in no snapshot");
+  EXPECT_EQ(ListChanges(2, 0), "data 0+8;data 12+244;data 262144+256;");
+  EXPECT_EQ(ListChanges(2, 1), "data 1+1;hole 8+4;data 12+1;data 262144+256;");
+  EXPECT_EQ(ListChanges(3, 2), "data 9+1;hole 262144+4;");
+  EXPECT_EQ(replica_->GetState().frozen_id, 1);
+}
+
 // K707. The log is never idle, and the interval of checkpoints is 2 MiB.
 TEST_F(LayerTest, CheckpointsKeepUpWithFrequentSnapshots) {
   for (int count = 0; count < 200; ++count) {
@@ -344,7 +380,12 @@ TEST_F(LayerTest, BlocksThatNoSharerReachesAreFreed) {
   EXPECT_OK(Await(store_->DeleteReplica({VolumeId{100}, 0})));
   EXPECT_EQ(free_blocks(), used_bytes - kMiB / 2);
   EXPECT_EQ(replica_->GetState().allocated_bytes, kMiB);  // K932
+  for (const std::string& name : store_.GetDrive().ListFileNames()) {
+    FileContents& file = *store_.GetDrive().FindFile(name);
+    file.SyncChanges(file.GetChangeCount());  // The power loss would undo some punches.
+  }
   Restart();
+  EXPECT_LT(replica_->GetState().allocated_bytes, kMiB + 64 * kKiB);  // With tables and summaries.
   free_blocks();
   EXPECT_EQ(store_->FindReplica({VolumeId{101}, 0})->GetState().allocated_bytes, kMiB);
   EXPECT_TRUE(read_clone(101) == expected);
@@ -432,26 +473,70 @@ TEST_F(LayerTest, BlocksThatAreMergedAfterATableReadErrorAreCopied) {
   Write(0, new_bytes_);
   const SnapshotId id = TakeSnapshot();
   RunCheckpoint();
-  Restart();
-  SimulatedDrive& drive = store_.GetDrive();
-  bool has_failed = false;
-  drive.SetFilter([&](const DiskOperation& operation) {
-    if (operation.type != DiskOperationType::kRead) return false;
-    const bool fails =
-        operation.file_name.ends_with(".1.image") && !std::exchange(has_failed, true);
-    drive.GetOptions().read_error_probability = fails ? 1 : 0;
-    return false;
-  });
+  RestartAndFailOneRead();
   DeleteSnapshot(deleted_id);
   RunUntilIdle();
-  drive.SetFilter(nullptr);
-  ASSERT_TRUE(has_failed);
+  ASSERT_TRUE(has_failed_read_);
   ASSERT_EQ(store_.CountImageFiles(), 1);
   TestStore target_store(simulation_, store_.GetOptions());
   const std::shared_ptr<StoredReplica> target = target_store.StartReplica(kChunk);
   CopyTo(*target);
   const auto bytes = Await(target->GetSnapshotReader().Read(id, {0, kMiB}, WorkClass::kForeground));
   EXPECT_TRUE(bytes.ok() && bytes->view() == new_bytes_);
+}
+
+// K925. The second half of the span has never been written.
+TEST_F(LayerTest, MergeAfterATableReadErrorDamagesNoHole) {
+  for (int count = 0; count < 3; ++count) {
+    Write(0, MakeBytes(count, kMiB));
+    TakeSnapshot();
+  }
+  RunCheckpoint();
+  RestartAndFailOneRead();
+  DeleteSnapshots({1, 2});
+  RunUntilIdle();
+  ASSERT_TRUE(has_failed_read_);
+  EXPECT_EQ(store_.CountImageFiles(), 1);
+  EXPECT_TRUE(ReadSnapshot(3, {0, 2 * kMiB}) == MakeBytes(2, kMiB) + std::string(kMiB, 0));
+  EXPECT_EQ(replica_->GetState().allocated_bytes, kMiB);
+}
+
+// K1122
+TEST_F(LayerTest, MergeOnFullDiskAfterATableReadErrorFreesNoInheritedBlock) {
+  Write(0, old_bytes_);
+  const SnapshotId deleted_id = TakeSnapshot();
+  Write(0, new_bytes_.substr(0, kBlockBytes));
+  const SnapshotId id = TakeSnapshot();
+  RunCheckpoint();
+  RestartAndFailOneRead();
+  FillDisk();
+  DeleteSnapshot(deleted_id);
+  simulation_.RunFor(10s);
+  ASSERT_TRUE(has_failed_read_);
+  EXPECT_TRUE(ReadSnapshot(id, {0, kMiB}) ==
+              new_bytes_.substr(0, kBlockBytes) + old_bytes_.substr(kBlockBytes));
+}
+
+// K1123. After the error, the new table page names layer 1 for the blocks of layer 0 too.
+TEST_F(LayerTest, BlocksThatAreInheritedAfterATableReadErrorAreNotFreed) {
+  const std::string block = new_bytes_.substr(0, kBlockBytes);
+  Write(0, old_bytes_);
+  TakeSnapshot();
+  Write(0, block);
+  TakeSnapshot();
+  RunCheckpoint();
+  RestartAndFailOneRead();
+  Write(kBlockBytes, block);
+  const SnapshotId id = TakeSnapshot();
+  EXPECT_OK(Await(store_->CloneReplica(kChunk, id, {VolumeId{100}, 0}, ReplicaId{100})));
+  ASSERT_TRUE(has_failed_read_);
+  DeleteSnapshots({1, 2});
+  RunUntilIdle();
+  const uint64_t used_bytes = store_.GetDrive().GetUsedBytes();
+  EXPECT_OK(Await(store_->CheckFiles()));
+  RunUntilIdle();
+  EXPECT_TRUE(Read({0, kMiB}) == block + block + old_bytes_.substr(2 * kBlockBytes));
+  EXPECT_EQ(store_.GetDrive().GetUsedBytes(), used_bytes - 2 * kBlockBytes);
 }
 
 TEST_F(LayerTest, ReplicaIsLostWithLayerOrItsSummary) {
@@ -504,6 +589,19 @@ TEST_F(LayerTest, DigestRewritesBothCopiesOfSummary) {
   EXPECT_TRUE(Read({0, kMiB}) == old_bytes_);
 }
 
+// K1124
+TEST_F(LayerTest, DISABLED_PowerLossKeepsNoOldSlot) {
+  Write(0, old_bytes_);
+  RunCheckpoint();
+  const uint64_t used_bytes = store_.GetDrive().GetUsedBytes();
+  for (uint64_t offset = 0; offset < kMiB; offset += kBlockBytes) Write(offset, "partial");
+  RunCheckpoint();
+  ASSERT_EQ(store_.GetDrive().GetUsedBytes(), used_bytes);
+  Restart();
+  RunUntilIdle();
+  EXPECT_EQ(store_.GetDrive().GetUsedBytes(), used_bytes) << "old slots stay allocated";
+}
+
 // K601
 TEST_F(LayerTest, TruncationWithinTheSummaryIsFoundWithoutARestart) {
   Write(0, old_bytes_);
@@ -512,6 +610,17 @@ TEST_F(LayerTest, TruncationWithinTheSummaryIsFoundWithoutARestart) {
   store_.GetDrive().FindFile(store_.GetImageFileName())->Truncate(GetSummaryOffset(0) + 8);
   EXPECT_OK(Await(store_->CheckFiles()));
   EXPECT_TRUE(replica_->GetState().is_damaged);
+}
+
+// K1121
+TEST_F(LayerTest, CloneFindsTruncationWithinTheSummary) {
+  const ChunkId clone{VolumeId{100}, 0};
+  Write(0, old_bytes_);
+  EXPECT_OK(Await(store_->CloneReplica(kChunk, TakeSnapshot(), clone, ReplicaId{100})));
+  store_.GetDrive().FindFile(store_.GetImageFileName())->Truncate(GetSummaryOffset(0) + 8);
+  EXPECT_OK(Await(store_->DeleteReplica(kChunk)));
+  EXPECT_OK(Await(store_->CheckFiles()));
+  EXPECT_TRUE(store_->FindReplica(clone)->GetState().is_damaged);
 }
 
 TEST_F(LayerTest, DeletionOfReplicaRemovesEveryLayer) {

@@ -1,0 +1,12 @@
+# K1120, K1121, K1124: Further failures of seeds with clones
+
+**Found by** the simulator with `--faults clones`, in about 11,500 seeds. K1124 showed once its audit checked the size of each remaining image.
+
+| Bug | Seeds | Symptom | Cause | State |
+| --- | --- | --- | --- | --- |
+| K1120 | 4 | A snapshot failed within a second, with all chunks serving | It failed with the pending one that it had waited for ([K668](k668-pending-snapshot.md)), however briefly | Fixed: only after a wait of 5 s, so it still ends within its command's 30 s |
+| K1121 | 1 | A shared layer that was truncated within its summaries was never replaced | A new clone expected only the size of an unfrozen image | Fixed: it takes the source's |
+| K1124 | 6 of 600 | An image had more blocks than its data | The old slots of partly written blocks are punched after the last sync, and a crash loses or undoes that | Open. It is at most one slot for each block. A durable list of them, as for discards, would add a sync and a state entry to each such checkpoint, and was not built |
+
+**Tests.** `SnapshotTest.CreationSurvivesTheTimeoutOfASnapshotThatItHasBarelyWaitedFor`, `LayerTest.CloneFindsTruncationWithinTheSummary`, and the expected failure `LayerTest.PowerLossKeepsNoOldSlot`.
+`StructureDamageTest` damages each kind of stored structure on all members in turn, with a scrub between them. It found nothing.
