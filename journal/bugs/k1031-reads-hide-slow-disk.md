@@ -8,4 +8,4 @@
 
 **Fix.** That rule is removed. **Cost.** As in 0.3.0, a primary whose disk is saturated by reads can be marked slow. That is inferred, and listed with K991.
 
-**Test.** `SaturatedDiskTest.ReadsDoNotHideASlowDisk`.
+**Test.** `SaturatedDiskTest.ReadsDoNotHideASlowDisk`. With the rule restored it fails: no node is marked slow.

@@ -12,7 +12,7 @@
 
 **Cost.** A writer whose own link is that lossy causes two handovers of a chunk in 5 minutes, and repeats some transfers.
 
-**Tests.** `CallMonitorTest.TransferWithTimeoutsIsNoSendProgress` and `test_large_write_to_lossy_primary_exceeds_bound`.
+**Tests.** `CallMonitorTest.TransferWithTimeoutsIsNoSendProgress` and `test_large_write_to_lossy_primary_exceeds_bound`. The former fails if the monitor ignores TCP timeouts. It does not cover the allowance.
 
 **K1051, a cost of this fix,** was found by an independent test of it (model-run). With 15 to 20% loss on the writer's own link, 7 of 7 runs had a handover, against 0 of 5 before, and each restarts the transfer.
 The longest write of 2 to 4 MiB took 13 to 27 s, against 11 to 15 s. The fix stays, because a lossy primary left such writes unanswered.

@@ -11,4 +11,4 @@ With a round trip of 80 ms, the restore was always overtaken.
 
 **Cost.** The late request of a killed restore delays other commands by 1 to 5 s.
 
-**Tests.** `tests/reproductions/restore/test_overtaken_restore.py`, and `FrequentCommandsOvertakeOnlyOneAttemptOfARestore`.
+**Tests.** `tests/reproductions/restore/test_overtaken_restore.py`, and `FrequentCommandsOvertakeOnlyOneAttemptOfARestore`, which fails if the other commands are not refused.

@@ -8,4 +8,4 @@
 
 **Cost.** A request between those waits for the primary's poll, for up to 10 ms.
 
-**Test.** `SequencerTest.CommitRetriesBothEndsOfALongQueue`.
+**Test.** `SequencerTest.CommitRetriesBothEndsOfALongQueue`. With the whole pass restored it fails: one commit retries 2,000 requests.

@@ -16,7 +16,7 @@ from testbed.units import BLOCK_SIZE, GIB, KIB, MIB, PAGE_SIZE
 @pytest.mark.parametrize("variant",
                          ["one-sector", "changed-page", "all-sectors", "changed-all-sectors"])
 def test_copy_replaces_intact_hole_with_damage(variant):
-    """K293: A page has a discarded block. While one member is stopped and lags, four bytes of
+    """K293, K887: A page has a discarded block. While one member is stopped and lags, four bytes of
     another block's entry in that table sector are garbled on the other two members.
     With `changed-page`, the member misses a write to another sector of that table page.
     With `all-sectors`, each sector of that page is garbled.
