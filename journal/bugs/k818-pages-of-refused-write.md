@@ -12,6 +12,7 @@
 every read through the page cache. That includes one at the end of the file, which returned 0. Without the guard, the bug remains.
 Its test pauses the mount from before the write until after the read, so the mount's only choice is its reply to `open`. With `FOPEN_DIRECT_IO` there, a reader's direct AIO
 [ends at an old size](k14-reader-end-of-file.md), and a writer on Linux 6.1 or 6.12 would have to refuse all io_uring calls with `O_DIRECT`. So that was not built.
+The test first used a reader. Since [K944's second fix](k944-mode-beside-refused-truncations.md), a write there begins with another request, at which a paused mount stops it. The bug remains on both, and the test now uses a writer.
 
 **Wrong guess.** That the pages also outlast a writer that is killed before the mount has received its request. The next read gave `EINVAL`.
 

@@ -10,6 +10,7 @@
 
 **Cost.** Beside such a loop, `statvfs` can lag a resize by about 50 ms, and `ENOSPC` takes up to 50 ms longer.
 
-**Left.** A program that holds the credential itself can still use up its rate, as with `cleat_get_size`.
+**A later fix.** A program that held the credential itself could still use up its rate, as with `cleat_get_size`. Since [K930's fix](k930-route-polls-starve-reports.md), reader states have a rate of their own.
+Beside 64 and 256 threads that repeated that call, the open succeeded in 7 of 7 runs.
 
 **Tests.** `MountTest.SizeRequestsHaveBoundedRate` and `test_read_write_open_beside_statvfs`.

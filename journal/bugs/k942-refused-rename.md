@@ -8,6 +8,7 @@
 
 **Fix.** A reload that succeeds drops the earlier names. A child is given up once it has waited 1 s for a lock while the cluster answers, and the caller's own reply then does the reload.
 
-**Cost.** The first such call can still delay the reader's other opens for about 2 s.
+**Left (K1132).** The first such call still delays the reader's opens of files that have grown, by 2.4 s in one run. A raise of a size waits for any reload, and this one takes two timeouts.
+No fix was built. A shorter timeout would give up children that wait behind an ordinary lookup, and so give `ESTALE`. Raising sizes beside the reload of another inode needs a lock for each inode, in the code whose races have given stale sizes and modes.
 
-**Test.** `test_refused_rename_deadlocks_reader`.
+**Tests.** `test_refused_rename_deadlocks_reader`, and the expected failure `test_refused_rename_delays_other_opens`.

@@ -16,6 +16,21 @@
 
 **Cost.** If the reader cannot reach its mount point, such a file gives `ESTALE` after a `chmod` or `chown`, until it is closed or the kernel drops it.
 
-**Left.** With an unreachable mount point, the first `truncate` of a file by its path can still overlap one such reply. Its thread must be preempted between its own access check and its request, for two round trips of the other caller. That was not reproduced.
-
 **Test.** `test_mode_is_enforced_beside_refused_truncations`.
+
+## The first truncation
+
+That fix left a file's first `truncate` by its path, which was thought to need a preemption at one instruction. A lease makes it wait after its access check for as long as its holder likes.
+With that, and a caller that `SCHED_DEADLINE` delays, another user opened a file of mode 600 on a reader that could not reach its mount point (model-run).
+
+**Fix.** The kernel asks for `security.capability` before each truncation, after any wait for a lease, unless the mount has once answered `ENOSYS`. A reader now answers `EOPNOTSUPP`, which callers got before too.
+That request announces the truncation. Until the thread's next request, no caller's reply counts for the file's mode. If such a reply is already on its way, the request waits until that caller has run.
+
+| Rejected, not built | Why |
+| --- | --- |
+| Refusing an `open` that follows the truncation's request | It leaves `access`, and a truncation that is preempted before its request |
+| Looking in `/proc` for threads in `truncate` | Reading the system call of a thread that may be in `execve` can deadlock the mount |
+
+**Cost.** On a reader, each `getxattr`, as by `ls -l`, is now a request without a volume read. So is the one before a refused truncation, `chown` or write. Not measured.
+
+**Test.** `test_first_truncation_discards_new_mode`, which fails without the fix for `open` and for `access`.

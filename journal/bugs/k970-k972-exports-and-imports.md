@@ -10,7 +10,7 @@
 
 **Cost.** After a restore, a writer that has closed since the backup looks like a paused one. The volume must then be opened and closed as a writer before an import.
 
-**Tests.** `test_export_to_standard_output_ignores_write_error`, `test_concurrent_exports_share_directory`, `test_import_fences_writer_that_restore_forgot`.
+**Tests.** `test_export_to_standard_output_ignores_write_error`, `test_concurrent_exports_share_directory`, `test_import_fences_writer_that_restore_forgot`. With only the lock removed, the second failed in 10 of 10 runs.
 
 **A lead without a bug.** A repair clears `Layer::is_updating` of a half-merged layer. The flag has two uses. The repair has itself synced and recounted the file, which is the first.
 The second only makes that merge come first, and no merge reads a hidden block (Y6), so any order is safe. This is by reading only.

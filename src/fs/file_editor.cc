@@ -13,6 +13,8 @@ constexpr uint64_t kMaxAllocationUnitBytes = 16 * kMiB;
 // Files that are written in any order fill a volume with under twice this many extents, if the
 // largest unit allows. The metadata holds about six times as many.
 constexpr uint64_t kAllocationUnitsPerVolume = uint64_t{1} << 19;
+// Larger writes in the queue's last reserve would exceed what a full disk can still take.
+constexpr uint64_t kMaxCommitBytes = 64 * kKiB;
 constexpr uint32_t kPermissionBits = 07777;
 // The most discards of one change that a journal entry waits for.
 constexpr uint64_t kMaxJournalDiscards = 16;
@@ -85,6 +87,7 @@ Errno FileEditor::CheckFileRange(InodeNumber number, ByteRange range) const {
 Task<Errno> FileEditor::RunDataChange(InodeNumber number, DataChange change,
                                       ByteRange checked_range, bool is_serial) {
   const auto may_lack_space = [&] { return !checked_range.empty() && queue_.HasLackedSpace(); };
+  const bool is_commit = is_serial && checked_range.length <= kMaxCommitBytes;
   while (true) {
     if (may_lack_space() && co_await LacksClusterSpace(number, checked_range)) {
       inodes_.DeleteInodesKeptForReaders();
@@ -93,8 +96,8 @@ Task<Errno> FileEditor::RunDataChange(InodeNumber number, DataChange change,
     if (!queue_.GetFailure().ok()) co_return EIO;
     const auto entry = partial_truncations_.find(number);
     const ChangeNumber truncation = entry == partial_truncations_.end() ? 0 : entry->second;
-    if (!queue_.HasCapacity(number, is_serial)) {
-      while (!queue_.HasCapacity(number, is_serial)) co_await queue_.WaitForAnyCompletion();
+    if (!queue_.HasCapacity(number, is_commit)) {
+      while (!queue_.HasCapacity(number, is_commit)) co_await queue_.WaitForAnyCompletion();
     } else if (!journal_.HasCapacity()) {
       co_await journal_.WaitForCapacity();
     } else if (!journal_.IsDurable(truncation)) {

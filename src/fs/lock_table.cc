@@ -48,11 +48,11 @@ void LockTable::ReleaseHandle(InodeNumber inode, uint64_t handle) {
 }
 
 bool LockTable::WouldDeadlock(const FileLock& lock, const std::list<FileLock>& waiting) const {
-  if (lock.is_flock) return false;
+  if (!lock.MayDeadlock()) return false;
   std::optional<FileLock> holder = FindConflict(lock);
   for (size_t depth = 0; holder && depth < waiting.size(); ++depth) {
     const auto request = std::ranges::find_if(waiting, [&](const FileLock& other) {
-      return !other.is_flock && other.owner == holder->owner;
+      return other.MayDeadlock() && other.owner == holder->owner;
     });
     if (request == waiting.end()) return false;
     holder = FindConflict(*request);

@@ -21,6 +21,9 @@ struct FileLock {
   uint64_t owner = 0;     // A process or an open file.
   uint64_t handle = 0;    // The open file through which it was requested.
   int process_id = 0;
+  bool is_open_file_wait = false;  // F_OFD_SETLKW. Another thread may release its owner's locks.
+
+  bool MayDeadlock() const { return !is_flock && !is_open_file_wait; }
 };
 
 // The advisory locks of one mount. Not thread-safe.
@@ -32,7 +35,7 @@ class LockTable {
   void SetLock(const FileLock& lock);
   // Removes the locks that were requested through `handle`.
   void ReleaseHandle(InodeNumber inode, uint64_t handle);
-  // Whether `lock` would wait for its own owner, through the fcntl(2) requests in `waiting`.
+  // Whether `lock` would wait for its own owner, through the F_SETLKW requests in `waiting`.
   bool WouldDeadlock(const FileLock& lock, const std::list<FileLock>& waiting) const;
 
  private:

@@ -106,6 +106,16 @@ Errno InodeHandler::ReplyWithAttributes(fuse_req_t request, InodeNumber number) 
   return kReplied;
 }
 
+// After ENOSYS, the kernel gives EOPNOTSUPP without a request.
+Task<Errno> InodeHandler::RefuseExtendedAttribute(fuse_req_t request, InodeNumber number,
+                                                  bool may_precede_resize) {
+  if (context_.writer != nullptr) co_return ENOSYS;
+  if (may_precede_resize) {
+    co_await context_.size_notifier.PrepareResize(number, GetThreadId(request));
+  }
+  co_return EOPNOTSUPP;
+}
+
 Task<Errno> InodeHandler::ReadLink(fuse_req_t request, InodeNumber number) {
   if (const Errno error = co_await context_.RefreshInode(request, number)) co_return error;
   fuse_reply_readlink(request, context_.GetMetadata().FindInode(number)->symlink_target.c_str());

@@ -11,6 +11,8 @@ class InodeHandler {
 
   Task<Errno> LookUp(fuse_req_t request, EntryName entry);
   Task<Errno> GetAttributes(fuse_req_t request, InodeNumber number, bool has_handle);
+  Task<Errno> RefuseExtendedAttribute(fuse_req_t request, InodeNumber number,
+                                      bool may_precede_resize);
   Task<Errno> ReadLink(fuse_req_t request, InodeNumber number);
   Task<Errno> GetUsage(fuse_req_t request);
 

@@ -1,6 +1,7 @@
 #include "fuse/lock_handler.h"
 
 #include <fcntl.h>
+#include <sys/syscall.h>
 
 namespace cleat::cleatfs {
 namespace {
@@ -39,6 +40,11 @@ Task<Errno> LockHandler::SetLock(fuse_req_t request, FileLock lock, bool may_wai
 }
 
 Task<Errno> LockHandler::WaitForLock(fuse_req_t request, FileLock lock) {
+  if (!lock.is_flock) {  // The request does not show the command.
+    const auto call = co_await ReadSystemCall(context_.clock, GetThreadId(request));
+    lock.is_open_file_wait =
+        call && call->number == SYS_fcntl && static_cast<int>(call->arguments[1]) == F_OFD_SETLKW;
+  }
   Condition ended;
   Task<Errno> wait = context_.writer->GetLocks().WaitAndSetLock(lock);
   const Task<> notification = NotifyAfter(wait, ended);

@@ -100,6 +100,10 @@ void AddReadOperations(fuse_lowlevel_ops& operations) {
   operations.getattr = [](fuse_req_t request, fuse_ino_t inode, fuse_file_info* file) {
     Dispatch<&InodeHandler::GetAttributes, kRead>(request, inode, file != nullptr);
   };
+  operations.getxattr = [](fuse_req_t request, fuse_ino_t inode, const char* name, size_t size) {
+    const bool may_precede_resize = size == 0 && std::string_view(name) == "security.capability";
+    Dispatch<&InodeHandler::RefuseExtendedAttribute, kRead>(request, inode, may_precede_resize);
+  };
   operations.readlink = [](fuse_req_t request, fuse_ino_t inode) {
     Dispatch<&InodeHandler::ReadLink, kRead>(request, inode);
   };

@@ -26,13 +26,15 @@ constexpr size_t kMaxReplyCount = 64;
 // The key of an entry that represents all replies that were not kept.
 constexpr pid_t kOtherThreadsId = -1;
 
+bool HasThreadExited(pid_t thread_id) {
+  return thread_id != 0 && kill(thread_id, 0) != 0 && errno == ESRCH;
+}
+
 // Call for each insertion into `values`, whose keys are thread IDs. Only few calls search it.
 void DropExitedThreads(std::map<pid_t, InodeNumber>& values) {
   constexpr size_t kSearchInterval = 256;
   if (values.size() % kSearchInterval != 0) return;
-  std::erase_if(values, [](const auto& entry) {
-    return entry.first != 0 && kill(entry.first, 0) != 0 && errno == ESRCH;
-  });
+  std::erase_if(values, [](const auto& entry) { return HasThreadExited(entry.first); });
 }
 
 }  // namespace
@@ -173,6 +175,18 @@ Task<> SizeNotifier::PrepareRefusal(InodeNumber number, bool is_write) {
   if (std::exchange(known->second.has_access_state_from_caller, false)) {
     known->second.access_state.reset();
   }
+}
+
+Task<> SizeNotifier::PrepareResize(InodeNumber number, pid_t thread_id) {
+  const auto known = known_inodes_.find(number);
+  if (known == known_inodes_.end() || !FindSize(number)) co_return;
+  // The next request with this thread ID may then precede the truncation.
+  known->second.has_refused_resize |=
+      thread_id == 0 ||
+      (mount_.GetMetadata().GetInode(number).attributes.mode & (S_ISUID | S_ISGID)) != 0;
+  announced_resizes_[thread_id] = number;
+  DropExitedThreads(announced_resizes_);
+  co_await WaitForBarriers(number);
 }
 
 Task<> SizeNotifier::WaitForReload(InodeNumber number) {
@@ -326,7 +340,10 @@ bool SizeNotifier::CanReloadThroughCaller(InodeNumber number, pid_t thread_id, b
 }
 
 bool SizeNotifier::MayBeResized(InodeNumber number) const {
-  return known_inodes_.at(number).has_refused_resize || writable_inodes_.contains(number);
+  return known_inodes_.at(number).has_refused_resize || writable_inodes_.contains(number) ||
+         std::ranges::any_of(announced_resizes_, [number](const auto& entry) {
+           return entry.second == number && !HasThreadExited(entry.first);
+         });
 }
 
 bool SizeNotifier::HasPendingMove(InodeNumber number) {

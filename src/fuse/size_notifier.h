@@ -34,6 +34,7 @@ class SizeNotifier {
   void RecordRequest(pid_t thread_id) {
     barriers_.erase(thread_id);
     directory_lookups_.erase(thread_id);
+    announced_resizes_.erase(thread_id);
     reload_.has_new_request |= thread_id == reload_.process_id;
   }
   // Returns 0 unless this is the lookup of a reload, whose reply must name the returned inode.
@@ -48,6 +49,9 @@ class SizeNotifier {
   // Call before refusing a change of a file's data or size, which makes the kernel discard replies.
   // A write does so when it ends, so it waits for a reload. The others do so until they end.
   Task<> PrepareRefusal(InodeNumber number, bool is_write);
+  // Call before answering the request with which the kernel precedes each truncation. That makes
+  // the kernel discard replies before the mount receives it, so it waits for a caller's reload.
+  Task<> PrepareResize(InodeNumber number, pid_t thread_id);
   // The kernel repeats an empty direct read through its page cache if its size exceeds `offset`.
   // Returns whether it does not, and then keeps the size until the thread has compared it.
   bool AdmitEmptyRead(InodeNumber number, uint64_t offset, pid_t thread_id);
@@ -138,7 +142,7 @@ class SizeNotifier {
   Task<Errno> ReloadThroughCaller(InodeNumber number, pid_t thread_id, bool uses_size);
   // These two require a known inode.
   bool CanReloadThroughCaller(InodeNumber number, pid_t thread_id, bool uses_size);
-  // The kernel discards replies from the start of a truncation, before the mount can know of it.
+  // Whether a truncation may have started, or may start without a further request.
   bool MayBeResized(InodeNumber number) const;
   // Whether a lookup in an earlier parent may still move the directory back.
   bool HasPendingMove(InodeNumber number);
@@ -164,7 +168,8 @@ class SizeNotifier {
   std::map<pid_t, UpdateBarrier> barriers_;     // By thread ID.
   // By the ID of each thread whose last request has looked up a directory.
   std::map<pid_t, InodeNumber> directory_lookups_;
-  Semaphore update_limit_{1};  // Of raises and reloads.
+  std::map<pid_t, InodeNumber> announced_resizes_;  // Likewise, for PrepareResize.
+  Semaphore update_limit_{1};                       // Of raises and reloads.
   Reload reload_;
   Condition reload_finished_;
   bool has_reload_failed_ = false;

@@ -134,7 +134,7 @@ struct {
   __type(value, struct ReadRecord);
 } read_records SEC(".maps");
 
-// `file_type` is S_IFREG or S_IFDIR.
+// `file_type` is S_IFREG, S_IFDIR or S_IFIFO.
 static __always_inline bool IsCleatFile(const struct file* file, unsigned file_type) {
   const struct inode* inode = file->f_inode;
   if (inode->i_sb->s_magic != FUSE_SUPER_MAGIC || (inode->i_mode & S_IFMT) != file_type) {
@@ -407,7 +407,8 @@ int BPF_PROG(CheckI386Ioctl, struct file* file, unsigned command) {
 
 SEC("lsm/file_lock")
 int BPF_PROG(CheckLock, struct file* file, unsigned lock_type) {
-  return lock_type != F_UNLCK && IsCleatFile(file, S_IFDIR) ? -ENOLCK : 0;
+  if (lock_type == F_UNLCK) return 0;
+  return IsCleatFile(file, S_IFDIR) || IsCleatFile(file, S_IFIFO) ? -ENOLCK : 0;
 }
 
 SEC("lsm/mmap_file")

@@ -13,14 +13,19 @@ namespace cleat::file_service {
 // The changes of file contents that have no reply yet, by their channel's socket. Not thread-safe.
 class ActiveChanges {
  public:
-  // Returns the result of `change`, which must run to its end (L2).
+  // Returns the result of `change`, which must run to its end (L2). It may publish any file, so the
+  // result also waits for the channels that ended before this call (L3).
   Task<Reply> TrackChange(int socket_fd, Task<Reply> change) {
+    const bool has_other_channels = channels_.size() > channels_.count(socket_fd);
+    const std::optional<Task<>> ended_channels =
+        has_other_channels ? std::optional(WaitForEndedChannels()) : std::nullopt;
     ++channels_[socket_fd].change_count;
     const Reply reply = co_await change;
     if (const auto channel = channels_.find(socket_fd); --channel->second.change_count == 0) {
       channel->second.became_idle.NotifyAll();
       channels_.erase(channel);
     }
+    if (ended_channels) co_await *ended_channels;
     co_return reply;
   }
 

@@ -77,11 +77,11 @@ Reply ListEntries(const cleatfs::Metadata& metadata, OpenedFile& file, const Buf
 Task<Reply> Session::ExecuteRequest(Request request, Buffer shared_data, bool is_serial,
                                     int socket_fd) {
   Reply reply;
-  if (request.operation >= Operation::kClose) {
-    Task<Reply> task = ExecuteFileRequest(request, std::move(shared_data), is_serial);
-    if (ChangesContents(request))
-      task = service_.active_changes.TrackChange(socket_fd, std::move(task));
-    reply = co_await task;
+  if (ChangesContents(request)) {
+    reply = co_await service_.active_changes.TrackChange(
+        socket_fd, ExecuteFileRequest(request, std::move(shared_data), is_serial));
+  } else if (request.operation >= Operation::kClose) {
+    reply = co_await ExecuteFileRequest(request, std::move(shared_data), is_serial);
   } else if (request.operation >= Operation::kStatPath) {
     const bool is_writer = mount_.GetWriter() != nullptr;
     reply = co_await ExecutePathRequest(request, std::move(shared_data));

@@ -253,6 +253,18 @@ def test_directory_locks_and_mappings_are_refused(writer, reader, file_name):
                 mmap.mmap(regular_file, len(PAGE), mmap.MAP_PRIVATE)
 
 
+def test_fifo_locks_are_refused(writer, reader):
+    """K1072."""
+    os.mkfifo(writer.path / "fifo")
+    with open_descriptor(writer.path / "fifo", os.O_RDWR) as first, \
+            open_descriptor(reader.path / "fifo", os.O_RDWR) as second, run_guard():
+        for descriptor in (first, second):
+            for set_lock in (fcntl.flock, fcntl.lockf):
+                with pytest.raises(OSError, match=os.strerror(errno.ENOLCK)):
+                    set_lock(descriptor, fcntl.LOCK_EX)
+        assert os.write(first, b"x") == 1 and os.read(first, 1) == b"x"
+
+
 def test_other_file_systems_are_unaffected(directory):
     local_file, fuse_file = directory / "file", directory / "fuse/nbd"
     append_page(local_file)

@@ -29,6 +29,15 @@ def try_transfer(function):
         return None
 
 
+def map_partial_buffer(cluster):
+    """Return 8 KiB of b"N", of which an access to the second page faults."""
+    with open_descriptor(cluster.root / "source", os.O_RDWR | os.O_CREAT) as source:
+        os.write(source, b"N" * 8192)
+        buffer = mmap.mmap(source, 8192)
+        os.ftruncate(source, 4096)
+    return buffer
+
+
 def send_to_memory_file(descriptor, offset):
     target = os.memfd_create("target")
     return os.pread(target, os.sendfile(target, descriptor, offset, 4), 0)
@@ -48,10 +57,7 @@ def test_refused_write_is_read_from_page_cache(mount_name):
     other_descriptor = os.open(path / "table", os.O_RDONLY)
     descriptor = os.open(path / "table", os.O_RDWR | (0 if IS_CONTROL else os.O_DIRECT))
     fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
-    with open_descriptor(cluster.root / "source", os.O_RDWR | os.O_CREAT) as source:
-        os.write(source, b"N" * 8192)
-        buffer = mmap.mmap(source, 8192)
-        os.ftruncate(source, 4096)  # An access to the second page then faults.
+    buffer = map_partial_buffer(cluster)
     with pytest.raises(OSError):
         os.pwrite(descriptor, buffer, PAGE_OFFSET)
     stored = os.pread(other_descriptor, 4, PAGE_OFFSET)
@@ -108,23 +114,26 @@ def test_refused_writes_do_not_block_size_updates():
 
 
 def test_pending_write_is_read_from_page_cache():
-    """K855: without the guard, sendfile(2) reads a page of a paused reader beside a write through
-    such a descriptor, which will be refused. Control: the descriptor had no O_DIRECT."""
+    """K855: without the guard, sendfile(2) reads a page of a paused writer beside a write through
+    such a descriptor, which will be refused as the first half of an atomic page. Control: the
+    write has ended before."""
     cluster = start_cluster()
     create_file_system(cluster)
-    write_and_sync(start_mount(cluster, "writer")[0] / "table", b"o" * 16384)
-    path, mount = start_reader(cluster, has_passthrough=False)
-    descriptor = os.open(path / "table", os.O_RDWR | (0 if IS_CONTROL else os.O_DIRECT))
+    path, mount = start_mount(cluster, "writer", launcher=WITHOUT_IO_URING_SUPPORT)
+    write_and_sync(path / "table", b"o" * 16384)
+    descriptor = os.open(path / "table", os.O_RDWR | os.O_DIRECT)
     fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
-    with pytest.raises(OSError):
-        os.pwrite(descriptor, b"N", 0)  # The first write asks for extended attributes.
+    os.pwrite(descriptor, b"o", 0)  # The first write asks for extended attributes.
     pool = concurrent.futures.ThreadPoolExecutor()
-    pause_processes([mount.pid])
-    write = pool.submit(os.pwrite, descriptor, b"N" * 4096, 0)
-    wait_until_blocked_on_mount(os.getpid())
+    pause_processes([] if IS_CONTROL else [mount.pid])
+    write = pool.submit(os.pwrite, descriptor, map_partial_buffer(cluster), 0)
+    if IS_CONTROL:
+        concurrent.futures.wait([write])
+    else:
+        wait_until_blocked_on_mount(os.getpid())
     read = pool.submit(try_transfer, lambda: send_to_memory_file(descriptor, 0))
     concurrent.futures.wait([read], timeout=10)
     resume_processes([mount.pid])
-    assert write.exception().errno == errno.EROFS
+    assert write.exception().errno == errno.EINVAL
     check_outcome(read.result() in (b"oooo", None),
                   f"expected b'oooo' or EINVAL; got {read.result()}")

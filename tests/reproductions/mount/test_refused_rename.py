@@ -43,3 +43,27 @@ def test_refused_rename_deadlocks_reader(has_reloaded_move):
     check_outcome(read_time_s < CALL_TIMEOUT_S, f"""expected the read of another file within
                   {CALL_TIMEOUT_S} s; it took {read_time_s:.1f} s, and the rename gave
                   {rename.get_last_log_line()[:40]!r}""")
+
+
+def test_refused_rename_delays_other_opens():
+    """K1132: the writer moves a directory and changes its mode. A process on the reader tries to
+    move it back, while another keeps appending to a log on the writer and opening it on the reader.
+    Control: there is no such process."""
+    cluster = start_cluster("--controllers", 1)
+    create_file_system(cluster)
+    writer, _ = start_mount(cluster, "writer")
+    (writer / "staging" / "batch").mkdir(parents=True)
+    (writer / "archive").mkdir()
+    reader, _ = start_mount(cluster, "reader", "--read-only")
+    os.listdir(reader / "staging" / "batch")
+    (writer / "staging" / "batch").rename(writer / "archive" / "batch")
+    os.close(os.open(reader / "archive" / "batch", os.O_PATH))
+    (writer / "archive" / "batch").chmod(0o700)
+    rename = cluster.spawn_process(
+        "python3", "-c", "pass" if IS_CONTROL else "import os, sys; os.rename(*sys.argv[1:])",
+        reader / "archive" / "batch", reader / "staging" / "batch")
+    times_s = []
+    while not times_s or rename.poll() is None:
+        write_and_sync(writer / "log", b"x", len(times_s))
+        times_s.append(measure_call((reader / "log").read_bytes)[1])
+    check_outcome(max(times_s) < 0.5, f"expected reads within 0.5 s; one took {max(times_s):.1f} s")

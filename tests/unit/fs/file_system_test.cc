@@ -512,6 +512,20 @@ TEST(FileSystemTest, SerialWritePassesBacklogOfManyFiles) {
   EXPECT_TRUE(commit.IsDone());
 }
 
+TEST(FileSystemTest, LargeSerialWritesFitTheReserveOfFullDisks) {
+  TestFileSystem system(/*seed=*/1, /*volume_bytes=*/96 * kMiB, /*region_bytes=*/kMiB);
+  std::vector<InodeNumber> files(64);
+  for (size_t index = 0; index < files.size(); ++index) {
+    files[index] = system.CreateFile(std::to_string(index), "");
+  }
+  system.storage.full_range = {0, 96 * kMiB};
+  const Buffer data = Buffer::CopyFrom(std::string(kMiB, 'a'));
+  std::vector<Task<Errno>> writes;
+  writes.reserve(files.size());
+  for (const InodeNumber file : files) writes.push_back(system.writer->Write(file, 0, data));
+  EXPECT_EQ(std::ranges::count_if(writes, &Task<Errno>::IsDone), 32);
+}
+
 TEST(FileSystemTest, OneCompletionAdmitsOneWaitingWrite) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "old");

@@ -1,0 +1,16 @@
+# K1073: `getcwd` on a reader returns a renamed directory's earlier path (open)
+
+**Found by** an independent test of the clients (model-run).
+
+**Symptom.** The writer renamed a reader's working directory, and created another with its name. `getcwd` returned that name.
+
+**Cause.** `getcwd` joins the names in the kernel's cache. It sends no request, and passes no security hook.
+
+**Why it stays.** In these two histories, the reader's host sees the same until the call has returned: the writer renames the directory just before `getcwd`, or it does not. The writer never waits for a reader.
+
+| Rejected, not built | Why |
+| --- | --- |
+| Refusing `getcwd` on every reader, through a hook on the system call | PostgreSQL and every shell need it |
+| Dropping the name when the reader next reads the journal | That shortens the wrong answer to about 1 s, but not on a paused or cut-off mount. The notification also needs the parent's lock, which [refused calls hold](k942-refused-rename.md) |
+
+**Test.** `test_reader_returns_former_working_directory`, an expected failure.

@@ -1,0 +1,24 @@
+# K1075 and K1076: queued writes used up the reserve of full disks (partly fixed)
+
+**Found by** an independent test of the clients (model-run).
+
+**Symptom.** The disks filled up under 64 threads of one file daemon (K1075), or under ten mounts with one `dd` each (K1076). No write failed, and no deletion returned.
+
+**Cause.** A writer cannot withdraw the writes that it has accepted, and its journal waits for them. So they [use the disks' reserve](../filesystem-full-cluster.md), which is the size of a log, and at least 48 MiB.
+That assumed one writer with 32 MiB. The queue's last reserve, which is meant for commits, let one writer have 48 MiB, and nothing bounds the number of writers.
+
+**Fix of K1075.** Only writes of up to 64 KiB use that last reserve.
+
+**Cost.** Beside 32 MiB of queued writes, a larger one waits for any to complete, even if its caller has no other.
+
+**Open: K1076.** With the default log, it takes about 32 mounts that write in bulk to one disk as it fills. Adding disks or deleting a volume should end it. No fix was built:
+
+| Option | Obstacle |
+| --- | --- |
+| A reserve that grows with the disk's active volumes | A volume that waits is no longer active, so the reserve would shrink just when it is needed. Counting all volumes would leave gigabytes of each disk unused |
+| A shorter queue once a disk is nearly full | The replies do not say that, so it changes the protocol |
+| Withdrawing the refused appends | The metadata in memory, later journal entries and the kernel's sizes already include them |
+| Failing the mount, so that the next one can delete | It loses writes that a short lack of space now only delays, and the reserve may already be gone |
+
+**Tests.** `FileSystemTest.LargeSerialWritesFitTheReserveOfFullDisks` accepts 48 MiB without the fix. The finder's reproduction of K1075 is not in the suite: it hung once for the finder, but in none of 7 later runs without the fix, and none of 13 with it.
+`test_several_mounts_hang_full_cluster` is an expected failure.
