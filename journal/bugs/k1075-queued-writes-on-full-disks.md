@@ -11,7 +11,7 @@ That assumed one writer with 32 MiB. The queue's last reserve, which is meant fo
 
 **Cost.** Beside 32 MiB of queued writes, a larger one waits for any to complete, even if its caller has no other.
 
-**Open: K1076.** With the default log, it takes about 32 mounts that write in bulk to one disk as it fills. Adding disks or deleting a volume should end it. No fix was built:
+**Open: K1076.** It also showed with 20 mounts and logs of 128 MiB. By the finder's extrapolation, the default log takes about 130 busy volumes on the same disks. In one probe, a deletion in an idle volume succeeded, and so did one after a remount. No fix was built:
 
 | Option | Obstacle |
 | --- | --- |
@@ -20,5 +20,5 @@ That assumed one writer with 32 MiB. The queue's last reserve, which is meant fo
 | Withdrawing the refused appends | The metadata in memory, later journal entries and the kernel's sizes already include them |
 | Failing the mount, so that the next one can delete | It loses writes that a short lack of space now only delays, and the reserve may already be gone |
 
-**Tests.** `FileSystemTest.LargeSerialWritesFitTheReserveOfFullDisks` accepts 48 MiB without the fix. The finder's reproduction of K1075 is not in the suite: it hung once for the finder, but in none of 7 later runs without the fix, and none of 13 with it.
+**Tests.** `FileSystemTest.LargeSerialWritesFitTheReserveOfFullDisks` accepts 48 MiB without the fix. The finder's reproduction of K1075 is not in the suite: it hung in 4 of the finder's 18 runs, but in none of 7 later runs without the fix, and none of 13 with it.
 `test_several_mounts_hang_full_cluster` is an expected failure.

@@ -8,6 +8,8 @@
 | --- | --- |
 | The process is killed, and the mount stays until the outage has ended | The process is killed, the directory is unmounted beside another mount namespace, and a new writer fences the mount before it has sent the writes |
 
+That is a choice of safety, and no proof: a killed process has seen no `close` return, and an unmount during an outage of over 30 s loses those writes too.
+
 A mount that writes through has no such wait, and that is the default before Linux 6.18.
 
 **Test.** `test_killed_process_exits_during_outage`, an expected failure.
