@@ -1,6 +1,6 @@
 # K1005: a cancelled write disappeared, and a returning member skipped acknowledged writes
 
-**Found by** reading the fixes of [K320](k320-read-write-disappears.md) and [K1043](k1043-short-witness-report.md) (model-run). Both halves were then shown in simulator scenarios, not on real processes.
+**Found by** reading the fixes of [K320](k320-read-write-disappears.md) and [K1043](k1043-short-witness-report.md) (model-run). Both halves were then shown in simulator scenarios, and the second as [K1063](k1063-many-unreported-markers.md) on real processes.
 
 **How it showed.**
 
@@ -26,4 +26,4 @@
 - A fork takes 120 bytes of a state entry, until its replica next takes part in a merge. There are at most four for a replica; combining more can cause a needless rebuild.
 - No format rises: forks are encoded as empty runs and ranges. A primary of 0.3.0 drops them, and ignores the dispensable records of a seal reply that has any.
 
-**Tests.** `CancelledWriteTest` and two of `ReturningMemberTest` fail without the fix. Also `HistoryForkTest`, `WitnessReportTest` and `DelayedCopyDoesNotFollowARecordThatExcludesIt`.
+**Tests.** `CancelledWriteTest` and two of `ReturningMemberTest` fail without the fix. Also `HistoryForkTest`, the model `rollback`, `WitnessReportTest` and `DelayedCopyDoesNotFollowARecordThatExcludesIt`.

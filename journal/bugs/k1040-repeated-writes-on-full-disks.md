@@ -17,6 +17,13 @@ The writer never gets `kNoSpace`, so it lists the same writes in each epoch. Tho
 | Refuse only a write that is too large | The old primary's log may be larger. It would not end the hang either |
 | Undo the fix of K320 | A wrong answer is worse than this wait |
 
-**Left to try.** The writer could omit a write whose attempts provably reached no serving primary. That covers the test, but not writes in flight at the crash. For those, the start could log only their ranges, and refuse reads of these until the payloads are stored. That changes the log's format.
+Two more were examined later, and not built:
+
+| Option | Obstacle |
+| --- | --- |
+| The writer omits a write whose attempts reached no serving primary | It cannot prove that. The transport does not say whether a dropped message was sent, `not primary` also answers admitted writes, and the attempt that the merging primary holds has no answer yet. Each needs a new message or field, an error in any of them loses a write that was read, and the writes in flight at the crash would still block the merge |
+| Refuse a write that exceeds the size limits of both members | A seal reply has no limit. And if one of the two could store it, a merge that accepts it could be followed by one that refuses it, so that case would have to wait for the third member. Accepting it is harmless: `MergeAppliesAWriteThatExceedsTheLimitOfTheLogs` shows it applied on all three members |
+
+**Left to try.** The start could log only the ranges of the writes, and refuse reads of these until the payloads are stored. That changes the log's format.
 
 **Test.** `test_full_disks_block_witnessed_merge`, an expected failure.

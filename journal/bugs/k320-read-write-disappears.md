@@ -32,4 +32,8 @@ sends them whatever its windows permit.
 
 **Limits.** A writer or a chunkserver of 0.3.0 still has the bug. So did a delayed copy of a write that was cancelled for lack of space: [K1005](k1005-diverged-third-member.md).
 
+**Why it stays beside 0.3.0.** A writer of that release neither sends its unanswered writes to a merge nor lists all of them (K1043), and its close names none. The two members, etcd and its report are therefore equal whether a write was committed, read
+and rolled back, or never arrived. A chunkserver of 0.3.0 starts without the repeated writes. The only safe answer is to accept no witness beside either, which would stop an ordinary double crash until the third member returns, for every client that is not upgraded.
+`SurvivesAnOldWriterThatIsCutOff` is the expected failure.
+
 **Tests.** `UnansweredWriteTest`, `UnreachablePrimaryTest`, `LogExtensionTest`, `RepeatedWriteIsAnsweredOnlyOnceAFollowerHasIt`, `CloseWithAnUnansweredWriteDelaysOnlyItsChunk`, and `test_read_write_disappears_after_rollback` with real processes.

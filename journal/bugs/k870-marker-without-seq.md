@@ -11,4 +11,7 @@ The round after a forced recovery needs a report from each current epoch, and wo
 
 **Cost.** During the upgrade, each round of markers changes the epoch of each such chunk. If the primary crashes between its report and the start of that epoch, the merge still waits for the third member. That is K1003, with the expected failure `OldPrimaryThatCrashesAfterItsMarkerDelaysNoFailover`.
 
+**Why K1003 stays.** A primary of 0.3.0 names no position, so the two logs may or may not have lost its marker. The merge could look for the marker itself, but a seal reply has no snapshot table, and the merge may run on 0.3.0 too.
+Completing the snapshot only after the next epoch has started would end the wait, but the round would then depend on an epoch change of every chunk within its 20 s. Neither was built for a window of milliseconds during an upgrade.
+
 **Tests.** `WitnessTest.SnapshotOfAnOldPrimaryNeedsNoThirdMember`. The original test needs the program of 0.3.0, so it is not in the repository.

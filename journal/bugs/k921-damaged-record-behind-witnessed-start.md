@@ -14,6 +14,6 @@ A witnessed start now logs no-ops and repeated writes before any follower has st
 
 **Cost.** None measured.
 
-**Left (K922), by reading.** The record can be damaged after such a start, before any follower has fetched it. The chunk then needs a forced recovery.
+**Left.** The record can be damaged after such a start, before any follower has fetched it: [K922](k922-record-damaged-after-witnessed-start.md).
 
 **Test.** `ThirdMemberEndsTheWaitForAnUnansweredDamagedRecord` fails without the fix. Both seeds pass with it.

@@ -30,12 +30,13 @@ ChunkWriter::ChunkWriter(Router& router, Listener& listener, uint64_t chunk_inde
 std::vector<UnansweredWrite> ChunkWriter::RepeatUnansweredWrites() {
   std::vector<UnansweredWrite> writes;
   for (const std::unique_ptr<Entry>& entry : entries_) {
-    if (!entry || !entry->HasUnansweredAttempt()) continue;
+    if (!entry || !entry->MayBeCommitted()) continue;
     writes.push_back({entry->wire_id, entry->write.range});
     if (entry->IsActive() && !entry->omits_payload) {
       entry->ResendCall();
       continue;
     }
+    entry->has_repetition = true;
     Repetition& repetition = repetitions_.try_emplace(entry->index, *entry).first->second;
     if (!repetition.IsActive()) {
       router_.StartCallDespiteFailure(repetition, chunk_.index, entry->write.GetShape());
@@ -48,17 +49,16 @@ std::vector<UnansweredWrite> ChunkWriter::RepeatUnansweredWrites() {
 std::list<AbandonedWrite> ChunkWriter::ListAbandonedWrites() const {
   std::list<AbandonedWrite> writes;
   for (const std::unique_ptr<Entry>& entry : entries_) {
-    if (!entry || !entry->HasUnansweredAttempt()) continue;
+    if (!entry || !entry->MayBeCommitted()) continue;
     writes.emplace_back(router_, entry->MakeRequest(), entry->write.payload,
                         entry->ListDependencies());
   }
   return writes;
 }
 
-bool ChunkWriter::HasSentIncompleteWrite() const {
-  // SendIfPossible clears `issue_time`.
+bool ChunkWriter::HasUnansweredWrite() const {
   return std::ranges::any_of(entries_,
-                             [](const auto& entry) { return entry && !entry->write.issue_time; });
+                             [](const auto& entry) { return entry && entry->MayBeCommitted(); });
 }
 
 ChunkWriter::WriteIndex ChunkWriter::Add(ChunkWrite write) {
@@ -359,7 +359,7 @@ void ChunkWriter::Finish(WriteIndex index, Status status) {
   }
   while (!entries_.empty() && entries_.front()->state == State::kRefused) {
     const Entry& refused = *entries_.front();
-    if (refused.HasUnansweredAttempt()) last_unwitnessed_id_ = refused.wire_id;
+    if (refused.MayBeCommitted()) last_unwitnessed_id_ = refused.wire_id;
     results.emplace_back(refused.write.request_id, refused.refusal);
     Remove(first_index_);
   }

@@ -64,8 +64,8 @@ class ChunkWriter {
   std::vector<UnansweredWrite> RepeatUnansweredWrites();
   // Returns copies of the writes that may be committed, for use after the router's failure.
   std::list<AbandonedWrite> ListAbandonedWrites() const;
-  // Whether an incomplete write has ever been sent, even if it is now held or refused.
-  bool HasSentIncompleteWrite() const;
+  // Whether an incomplete write may be committed, even if it is now held or refused.
+  bool HasUnansweredWrite() const;
   // Whether a write has failed after an attempt without an answer, and no acknowledgment covers a
   // record of that attempt yet. The writer is no witness (M5) for the chunk meanwhile.
   bool HasUnwitnessedWrite() const { return last_unwitnessed_id_ != 0; }
@@ -98,6 +98,7 @@ class ChunkWriter {
     void HandleAnswer(const Status& status) override { owner.HandleAnswer(*this, status); }
     bool IsDiscard() const override { return write.payload.empty(); }
 
+    bool MayBeCommitted() const { return HasUnansweredAttempt() || has_repetition; }
     WriteRequest MakeRequest() const;
     DependencyList ListDependencies() const;
 
@@ -110,6 +111,7 @@ class ChunkWriter {
     RequestId first_completed_below = 0;  // No attempt has had a lower `completed_below`.
     State state = State::kUnreleased;
     bool may_use_reserve = false;
+    bool has_repetition = false;         // A Repetition has sent it.
     bool omits_payload = false;          // See kWrite.
     std::optional<uint64_t> log_offset;  // See LogDetector.
     Status refusal;

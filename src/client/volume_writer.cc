@@ -74,8 +74,7 @@ absl::btree_set<uint64_t> VolumeWriter::ListUnansweredChunks() const {
   absl::btree_set<uint64_t> indexes = unwitnessed_chunk_indexes_;
   for (const auto& [chunk_index, writes] : abandoned_writes_) indexes.insert(chunk_index);
   for (const auto& [chunk_index, writer] : chunk_writers_) {
-    if (writer.HasSentIncompleteWrite() || writer.HasUnwitnessedWrite())
-      indexes.insert(chunk_index);
+    if (writer.HasUnansweredWrite() || writer.HasUnwitnessedWrite()) indexes.insert(chunk_index);
   }
   return indexes;
 }
@@ -247,7 +246,7 @@ void VolumeWriter::AbandonWrites() {
   size_checks_.CancelAll();
   for (const auto& [chunk_index, writer] : chunk_writers_) {
     if (writer.HasUnwitnessedWrite()) unwitnessed_chunk_indexes_.insert(chunk_index);
-    if (writer.HasSentIncompleteWrite())
+    if (writer.HasUnansweredWrite())
       abandoned_writes_.emplace(chunk_index, writer.ListAbandonedWrites());
   }
   chunk_writers_.clear();

@@ -107,7 +107,7 @@ class VolumeWriter final : private ChunkWriter::Listener {
   bool needs_reserve_ = false;  // See ChunkWriter.
   ByteBudget dependent_budget_{kPriorityBudgetCost / 3};
   std::map<uint64_t, ChunkWriter> chunk_writers_;
-  // By chunk index. It has each chunk that had a sent and incomplete write at the failure.
+  // By chunk index. It has each chunk that had an unanswered write at the failure.
   std::map<uint64_t, std::list<AbandonedWrite>> abandoned_writes_;
   absl::btree_set<uint64_t> unwitnessed_chunk_indexes_;  // HasUnwitnessedWrite at the failure.
   TaskGroup size_checks_;

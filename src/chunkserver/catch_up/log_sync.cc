@@ -72,9 +72,13 @@ Task<Status> LogSync::StageNewRecords(std::vector<Record> records) {
              RecordPresence::kAbsent;
     });
     if (records.empty()) co_return Status();
-    const auto count = static_cast<ptrdiff_t>(std::min<size_t>(records.size(), kMaxFetchRecords));
-    CLEAT_CO_RETURN_IF_ERROR(
-        co_await StageRecords(session_, std::vector(records.begin(), records.begin() + count)));
+    std::vector<Record> batch;  // It must fit one overflow file.
+    uint64_t payload_bytes = 0;
+    for (const Record& record : records) {
+      if (batch.size() == kMaxFetchRecords || payload_bytes >= kMaxRequestBytes / 2) break;
+      payload_bytes += batch.emplace_back(record).payload.size();
+    }
+    CLEAT_CO_RETURN_IF_ERROR(co_await StageRecords(session_, std::move(batch)));
   }
 }
 

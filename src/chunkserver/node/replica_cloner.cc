@@ -16,6 +16,11 @@ Task<Status> CloneSourceReplica(Runtime& runtime, Store& store,
     return MakeCompletedTask(
         Status(StatusCode::kNotFound, "its replica of chunk {} is missing", source_chunk));
   }
+  if (replica->GetState().started_epoch < source.min_started_epoch()) {
+    return MakeCompletedTask(Status(StatusCode::kUnavailable,
+                                    "its replica of chunk {} has not started epoch {}",
+                                    source_chunk, source.min_started_epoch()));
+  }
   // The ID is new, so a delayed request cannot revive a member that was lost or deleted (M2).
   return store.CloneReplica(source_chunk, request.snapshot().snapshot_id(), chunk,
                             {runtime.random() | 1});

@@ -21,6 +21,11 @@ class HeldWrites {
 
   // Returns whether it is the first copy of its request.
   bool AddWrite(Entry entry);
+  // For a write that lacks a reservation. Returns whether it may be added regardless, because
+  // `report` lists it. The first such write reserves the whole report in `merge_budget`, so no
+  // two merges wait for each other's memory.
+  bool ReserveListedWrite(const RecordHeader& header, const WitnessReport& report,
+                          ByteBudget& merge_budget);
   // In the order of their arrival.
   std::list<Entry> TakeWrites();
   // Whether every unanswered write of `report` is held.
@@ -33,6 +38,8 @@ class HeldWrites {
  private:
   std::list<Entry> entries_;
   std::map<std::pair<WriterEpoch, RequestId>, std::list<Entry>::iterator> last_copies_;
+  ByteBudget::Reservation report_reservation_;
+  uint64_t unused_report_bytes_ = 0;
 };
 
 }  // namespace cleat

@@ -159,10 +159,15 @@ void Primary::HoldRequest(uint64_t payload_bytes, Request request) {
 void Primary::HoldWrite(Submission&& submission, ClientReply reply) {
   if (phase_ == PrimaryPhase::kReleased) return;
   auto reservation = context_.waiting_requests.TryReserve(submission.record.payload.size());
-  if (!reservation) return;
+  const bool awaits_writes = witness_.request && witness_.report;
+  if (!reservation && (!awaits_writes ||
+                       !witness_.held_writes.ReserveListedWrite(
+                           submission.record.header, *witness_.report, context_.repeated_writes))) {
+    return;
+  }
   const bool is_new = witness_.held_writes.AddWrite(
       {std::move(submission), std::move(reply), std::move(reservation)});
-  if (!is_new || !witness_.request || !witness_.report) return;
+  if (!is_new || !awaits_writes) return;
   progress_time_ = quorum_wait_time_.emplace(context_.Now());
   witness_.changed.NotifyAll();
 }

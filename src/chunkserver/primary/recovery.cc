@@ -221,6 +221,20 @@ Task<> ExcludeDamagedReplica(const Replica& replica, const Grant& grant, SealRou
   ExcludeReply(grant, round, id);
 }
 
+// No follower can start with a record whose only copy is damaged. If that copy's log is also needed
+// as evidence against a rollback, the writers take its place, as if its reply were lost (M5).
+Task<> ReplaceDamagedReplyByWitness(const Replica& replica, const Grant& grant, SealRound& round,
+                                    ReplicaId id, WitnessExchange& witness) {
+  if (id == replica.GetId() || round.replies.size() < kReplicaCount || witness.report ||
+      !grant.required_seals.empty() ||
+      !HasUnfetchableRecord(MergeReplies(round.replies, replica.GetSealedEpoch()), round.replies)) {
+    co_return;
+  }
+  CLEAT_COVER("merge_replaced_damaged_reply_by_witness");
+  round.replies.erase(std::ranges::find(round.replies, id, &SealReply::replica_id));
+  co_await WaitForWitness(replica, grant, round, witness);
+}
+
 uint64_t CountMissingRecords(const MergedLog& log, const LogSummary& summary) {
   const StartPlan plan = PlanStart(log, summary, /*image_valid_at=*/0);
   if (plan.needs_copy) return kMaxSeq;
@@ -300,6 +314,7 @@ Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, c
   const auto damaged_id = SelectDamagedReplica(replica.GetContext().runtime, round, epoch);
   if (round.failure.ok() && damaged_id) {
     co_await ExcludeDamagedReplica(replica, grant, round, *damaged_id);
+    co_await ReplaceDamagedReplyByWitness(replica, grant, round, *damaged_id, witness);
   } else if (round.failure.ok()) {
     co_await ExcludeStalledPrimary(replica, grant, round);
   }

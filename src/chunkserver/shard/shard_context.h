@@ -15,6 +15,9 @@
 
 namespace cleat {
 
+// M5. Covers the outstanding requests that a client permits for one chunk.
+inline constexpr uint64_t kMaxRepeatedWriteBytes = 288 * kMiB;
+
 // Bounds the catch-up transfers that a shard has requested and not yet stored.
 struct TransferBudget {
   Semaphore fetches;
@@ -113,8 +116,9 @@ struct ShardContext {
   BatchQueue idle_polls{runtime, kMaxPollsPerIteration};
   ReadScheduler read_scheduler{runtime.executor};
 
-  ByteBudget waiting_requests{2 * kMaxQueueBytes};  // Held by a primary, not yet admitted.
-  ByteBudget append_backlog{kMaxQueueBytes};        // Received by a follower whose log is full.
+  ByteBudget waiting_requests{2 * kMaxQueueBytes};     // Held by a primary, not yet admitted.
+  ByteBudget repeated_writes{kMaxRepeatedWriteBytes};  // See HeldWrites::ReserveListedWrite.
+  ByteBudget append_backlog{kMaxQueueBytes};           // Received by a follower whose log is full.
   ByteBudget reads{kMaxQueueBytes};
   ByteBudget verify_requests{kMaxPendingVerifications * kQueueEntryBytes};
   Semaphore bulk_read_bytes{kMaxQueueBytes};

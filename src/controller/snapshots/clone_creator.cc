@@ -166,6 +166,10 @@ void CloneCreator::SendRequests(const VolumeState& source) {
       proto::CloneReplicasRequest::Source& entry = *requests[node.id].add_sources();
       entry.set_chunk_index(chunk.record.chunk.index);
       entry.set_replica_id(chunk.record.replicas[index].id.value);
+      if (std::cmp_less(entry.chunk_index(), source.record.marker_epochs_size())) {
+        entry.set_min_started_epoch(
+            source.record.marker_epochs(static_cast<int>(entry.chunk_index())));
+      }
     }
   }
   for (auto& [node, request] : requests) {

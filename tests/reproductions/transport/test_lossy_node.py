@@ -51,3 +51,20 @@ def test_large_write_to_lossy_primary_exceeds_bound(length_mib):
     probe.wait_for_successes(5, 40)
     wait_s = probe.get_longest_wait_s()
     check_outcome(wait_s <= 15, f"expected each write within 15 s; one waited for {wait_s:.1f} s")
+
+
+def test_lossy_writer_causes_handover():
+    """K1051: the writer loses a quarter of its own packets over 1,400 bytes, during serial writes
+    of 8 MiB. Control: it loses none."""
+    cluster = start_cluster("--network-threads", "0", "--disk-latency", "2ms", "--controllers", "1",
+                            "--log-size", "64MiB")
+    run_program("ip", "link", "set", "lo", "mtu", 1500, "gso_max_segs", 1)
+    network = Network(cluster)
+    become_client("writer")
+    probe = start_write_probe(create_serving_chunks(cluster, 1), 0, 8 * MIB, 0.3)
+    assert probe.wait_for_successes(3, 30)
+    epoch = cluster.get_epoch()
+    if not IS_CONTROL:
+        network.cut_links("writer", network.names, "meta length > 1400 numgen random mod 100 < 25")
+    check_outcome(not poll_until(lambda: cluster.get_epoch() != epoch, 40),
+                  f"expected no handover of a healthy primary; epoch {epoch} has ended")

@@ -117,10 +117,10 @@ class DamageTest : public ScenarioTest {
   }
 
   // Leaves all three nodes stopped.
-  Task<Status> StartWriteAndDamageItsOnlyRecord() {
+  // Stores the offset of a byte of its payload in the primary's log in `payload_offset`.
+  Task<Status> StartWriteThatOnlyThePrimaryLogs(uint64_t& payload_offset) {
     for (Node* node : {first_backup_, second_backup_}) node->machine.LosePower();
     SimulatedDrive& drive = primary_->machine.GetDrive();
-    uint64_t payload_offset = 0;
     drive.SetFilter([&payload_offset](const DiskOperation& operation) {
       if (operation.type == DiskOperationType::kWrite && operation.range.length > kCellBytes) {
         payload_offset = operation.range.offset + kCellBytes / 2 + 100;
@@ -132,7 +132,13 @@ class DamageTest : public ScenarioTest {
     drive.SetFilter(nullptr);
     primary_->machine.LosePower();
     EXPECT_NE(payload_offset, 0);
-    drive.CorruptByte(GetLogFileName(0), payload_offset);
+    return write;
+  }
+
+  Task<Status> StartWriteAndDamageItsOnlyRecord() {
+    uint64_t payload_offset = 0;
+    Task<Status> write = StartWriteThatOnlyThePrimaryLogs(payload_offset);
+    primary_->machine.GetDrive().CorruptByte(GetLogFileName(0), payload_offset);
     return write;
   }
 
@@ -432,6 +438,32 @@ TEST_F(DamageTest, ThirdMemberEndsTheWaitForAnUnansweredDamagedRecord) {
   simulation.RunFor(20s);
   StartNodes({second_backup_});
   ASSERT_TRUE(IsOk(cluster->RunTask(std::move(write))));
+  CheckContents();
+}
+
+// K922. The primary's log ends with the no-op of its witnessed start.
+TEST_F(DamageTest, RecordThatIsDamagedAfterAWitnessedStartIsDropped) {
+  StartWithWriter();
+  WriteCells();
+  uint64_t payload_offset = 0;
+  Task<Status> write = StartWriteThatOnlyThePrimaryLogs(payload_offset);
+  bool has_started = false;
+  cluster->SetMessageFilter([&](const NetworkPort& from, const NetworkPort&, const Message& sent) {
+    const bool is_from_primary = from.machine == primary_->GetName();
+    has_started |= is_from_primary && MatchMessage(sent, kStart);
+    const bool is_dropped =
+        MatchMessage(sent, kStart) || (!is_from_primary && MatchMessage(sent, kSeal));
+    return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  StartNodes({primary_, first_backup_});
+  ASSERT_TRUE(cluster->RunUntil([&] { return has_started; }, 30s));
+  for (Node* node : {primary_, first_backup_}) node->machine.LosePower();
+  cluster->SetMessageFilter(nullptr);
+  primary_->machine.GetDrive().CorruptByte(GetLogFileName(0), payload_offset);
+  StartNodes({primary_, first_backup_, second_backup_});
+  const Duration start_time = simulation.GetTime();
+  ASSERT_TRUE(IsOk(cluster->RunTask(std::move(write))));
+  EXPECT_LT(simulation.GetTime() - start_time, 15s);
   CheckContents();
 }
 

@@ -2,7 +2,9 @@
 
 #include "chunkserver/peer_messages.h"
 #include "rpc/client_messages.h"
+#include "rpc/routing_methods.h"
 #include "rpc/snapshot_methods.h"
+#include "simulation/harness/clone_workload.h"
 #include "simulation/harness/message_decoding.h"
 #include "simulation/harness/snapshot_workload.h"
 #include "simulation/scenarios/scenario_test.h"
@@ -76,6 +78,21 @@ TEST_F(UnansweredWriteTest, SurvivesTheCloseOfItsWriter) {
 // K320
 TEST_F(UnansweredWriteTest, SurvivesWithoutARepetition) {
   cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& sent) {
+    return MatchMessage(sent, kWrite) ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  simulation.Schedule(15s, [this] { primary->process->Resume(); });
+  ExpectSameContentsAfterFailover();
+}
+
+// K320, which tests/simulation/open_bugs.txt runs as an expected failure.
+TEST_F(UnansweredWriteTest, DISABLED_SurvivesAnOldWriterThatIsCutOff) {
+  cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& sent) {
+    if (auto request = MatchMessage(sent, kReportUse)) {
+      for (proto::WitnessReport& report : *request->body.mutable_witness_reports()) {
+        report.clear_sends_unanswered_writes();  // As in release 0.3.0.
+      }
+      const_cast<Message&>(sent).header = EncodeHeader(GetEnvelope(sent), request->body);
+    }
     return MatchMessage(sent, kWrite) ? FilterAction::kDrop : FilterAction::kDeliver;
   });
   simulation.Schedule(15s, [this] { primary->process->Resume(); });
@@ -157,6 +174,21 @@ TEST_F(SlowWriterTest, FirstTimeoutAllowsForALargeWrite) {
   EXPECT_GT(simulation.GetTime(), arrival_time);
   EXPECT_LT(simulation.GetTime() - start_time, 12s);
   cluster->SetMessageFilter(nullptr);
+}
+
+// K1040. The merge cannot tell whether a larger log has committed the write.
+TEST_F(SlowWriterTest, MergeAppliesAWriteThatExceedsTheLimitOfTheLogs) {
+  StartCluster({}, /*cell_count=*/1, 4 * kMiB);
+  writer = &OpenClient(AccessMode::kWriter);
+  const std::vector<Node*> members = FindMembers();
+  for (Node* member : members) member->machine.LosePower();
+  auto write = writer->Write({0, 1});
+  simulation.RunFor(1s);
+  cluster->StartNode(*members[0]);
+  cluster->StartNode(*members[1]);
+  EXPECT_TRUE(IsOk(cluster->RunTask(std::move(write))));
+  cluster->StartNode(*members[2]);
+  CheckContents();
 }
 
 // K1005. The first attempt of a write arrives after the write was cancelled, and is read.
@@ -338,43 +370,54 @@ TEST_F(CheckpointedWriteTest, OldPrimarySkipsNoLaterRecord) {
 }
 
 // K1006. Only the old primary keeps a cut that the leader has not heard of.
-TEST_F(CheckpointedWriteTest, OldPrimaryKeepsNoEarlierCut) {
-  StartCluster({}, /*cell_count=*/4, kBlockBytes);
-  RecordedClient& writer = OpenClient(AccessMode::kWriter);
-  SnapshotWorkload snapshots(*cluster, *volume);
-  ASSERT_TRUE(IsOk(cluster->RunTask(snapshots.CreateSnapshot()).status()));
-  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 1}))));
-  Node& primary = FindPrimary();
-  const std::vector<Node*> backups = FindBackups();
-  simulation.RunFor(2s);
-  std::vector<DriveSnapshot> disks;
-  disks.reserve(backups.size());
-  for (Node* backup : backups) disks.push_back(backup->machine.GetDrive().TakeSnapshot());
-  cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& sent) {
-    return MatchResponse(sent, kMarkSnapshots) ? FilterAction::kDrop : FilterAction::kDeliver;
-  });
-  auto creation = snapshots.CreateSnapshot();
-  simulation.RunFor(10ms);
-  for (size_t index = 0; index < backups.size(); ++index) {
-    backups[index]->machine.LosePower();
-    backups[index]->ReplaceDisk(disks[index]);
-    cluster->GetReplicaMonitor().ForgetReplicas(ComputeNodeId(backups[index]->GetName()));
+class EarlierCutTest : public ScenarioTest {
+ protected:
+  void SetUp() override {
+    StartCluster({}, /*cell_count=*/4, kBlockBytes);
+    RecordedClient& writer = OpenClient(AccessMode::kWriter);
+    snapshots.emplace(*cluster, *volume);
+    ASSERT_TRUE(IsOk(cluster->RunTask(snapshots->CreateSnapshot()).status()));
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 1}))));
+    primary = &FindPrimary();
+    const std::vector<Node*> backups = FindBackups();
+    simulation.RunFor(2s);
+    std::vector<DriveSnapshot> disks;
+    disks.reserve(backups.size());
+    for (Node* backup : backups) disks.push_back(backup->machine.GetDrive().TakeSnapshot());
+    cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& sent) {
+      return MatchResponse(sent, kMarkSnapshots) ? FilterAction::kDrop : FilterAction::kDeliver;
+    });
+    auto creation = snapshots->CreateSnapshot();
+    simulation.RunFor(10ms);
+    for (size_t index = 0; index < backups.size(); ++index) {
+      backups[index]->machine.LosePower();
+      backups[index]->ReplaceDisk(disks[index]);
+      cluster->GetReplicaMonitor().ForgetReplicas(ComputeNodeId(backups[index]->GetName()));
+    }
+    cluster->GetMonitor().ObserveRollback();
+    simulation.RunFor(10s);
+    primary->machine.LosePower();
+    cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& sent) {
+      return MatchMessage(sent, kMarkSnapshots) ? FilterAction::kDrop : FilterAction::kDeliver;
+    });
+    for (Node* backup : backups) cluster->StartNode(*backup);
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 1}))));
+    cluster->SetMessageFilter(nullptr);
+    const Result<SnapshotId> id = cluster->RunTask(std::move(creation));
+    ASSERT_TRUE(IsOk(id.status()));
+    snapshot_id = *id;
+    ASSERT_TRUE(IsOk(cluster->RunTask(snapshots->CheckSnapshot(snapshot_id))));
   }
-  cluster->GetMonitor().ObserveRollback();
-  simulation.RunFor(10s);
-  primary.machine.LosePower();
-  cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& sent) {
-    return MatchMessage(sent, kMarkSnapshots) ? FilterAction::kDrop : FilterAction::kDeliver;
-  });
-  for (Node* backup : backups) cluster->StartNode(*backup);
-  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 1}))));
-  cluster->SetMessageFilter(nullptr);
-  const Result<SnapshotId> id = cluster->RunTask(std::move(creation));
-  ASSERT_TRUE(IsOk(id.status()));
-  ASSERT_TRUE(IsOk(cluster->RunTask(snapshots.CheckSnapshot(*id))));
-  cluster->StartNode(primary);
+
+  std::optional<SnapshotWorkload> snapshots;
+  SnapshotId snapshot_id = 0;
+  Node* primary = nullptr;
+};
+
+TEST_F(EarlierCutTest, OldPrimaryKeepsNoEarlierCut) {
+  cluster->StartNode(*primary);
   WaitUntilHealthy();
-  while (&FindPrimary() != &primary) {
+  while (&FindPrimary() != primary) {
     Node& other = FindPrimary();
     other.machine.LosePower();
     simulation.RunFor(3s);
@@ -383,8 +426,29 @@ TEST_F(CheckpointedWriteTest, OldPrimaryKeepsNoEarlierCut) {
     ASSERT_LT(simulation.GetTime(), 120s);
   }
   // A violation ends the simulation before the check has returned.
-  EXPECT_TRUE(IsOk(cluster->RunTask(snapshots.CheckSnapshot(*id))))
+  EXPECT_TRUE(IsOk(cluster->RunTask(snapshots->CheckSnapshot(snapshot_id))))
       << cluster->GetVerdict().GetViolation();
+}
+
+// The old primary has not been asked to start the new epoch.
+TEST_F(EarlierCutTest, OldPrimaryClonesNoEarlierCut) {
+  int replica_count = 0;
+  cluster->SetMessageFilter([&](const NetworkPort& from, const NetworkPort&, const Message& sent) {
+    const auto response = MatchResponse(sent, kCloneReplicas);
+    if (response && from.machine == primary->GetName()) {
+      replica_count += response->body.replicas_size();
+    }
+    return MatchMessage(sent, kStart) ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  cluster->StartNode(*primary);
+  simulation.RunFor(1s);
+  CloneWorkload clones(*cluster, *volume, *snapshots);
+  auto clone = clones.CloneSnapshot(snapshot_id);
+  simulation.RunFor(1s);
+  cluster->SetMessageFilter(nullptr);
+  EXPECT_EQ(replica_count, 0);
+  EXPECT_TRUE(IsOk(cluster->RunTask(std::move(clone)).status()));
+  WaitUntilHealthy();
 }
 
 }  // namespace

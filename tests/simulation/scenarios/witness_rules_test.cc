@@ -62,6 +62,43 @@ TEST_F(WitnessRulesTest, RepeatedWriteIsAnsweredOnlyOnceAFollowerHasIt) {
   EXPECT_EQ(PollCode(write), StatusCode::kOk);
 }
 
+// K1060
+TEST_F(WitnessRulesTest, RepeatedWriteIsHeldBeyondTheBudgetOfWaitingRequests) {
+  std::vector<Task<Result<Packet<ReadResponse>>>> reads;
+  for (uint64_t length = kMaxRequestBytes; length > 0; length /= 2) {
+    for (int count = 0; count < 4; ++count) {
+      reads.push_back(client.Call(kRead, {ReadRequest{kChunkId, {0, length}}}));
+    }
+  }
+  RunUntilQuiet();
+  EXPECT_EQ(PollCode(StartWrite(2)), StatusCode::kNotPrimary);
+  const ByteRange range = MakeWriteRequest(2).body.range;
+  SendWitnessReport(
+      2, {.writer_epoch = 1, .unanswered_writes = {{2, range}}, .sends_unanswered_writes = true});
+  EXPECT_EQ(PollCode(StartWrite(3)), StatusCode::kNotPrimary);
+  auto write = StartWrite(2);
+  EXPECT_EQ(PollCode(write), StatusCode::kTimeout);
+  EXPECT_THAT(first_peer.starts, testing::Not(IsEmpty()));
+}
+
+// K1100. They exceed the limit of one overflow file.
+TEST_F(WitnessRulesTest, RepeatedWritesAreStagedInSeveralFiles) {
+  const Buffer payload = Buffer::CopyFrom(std::string(kMaxRequestBytes, 1));
+  WitnessReport report{.writer_epoch = 1, .sends_unanswered_writes = true};
+  std::vector<Task<Result<Packet<WriteResponse>>>> writes;
+  for (RequestId id = 2; id <= 4; ++id) {
+    Packet<WriteRequest> request = MakeWriteRequest(id);
+    request.body.range = {id * payload.size(), payload.size()};
+    request.body.payload_crc = ComputeCrc32c(payload.view());
+    request.payload = payload;
+    report.unanswered_writes.push_back({id, request.body.range});
+    writes.push_back(client.Call(kWrite, std::move(request)));
+  }
+  SendWitnessReport(2, std::move(report));
+  ASSERT_TRUE(simulation.RunUntil([&] { return !first_peer.starts.empty(); }, 2s));
+  EXPECT_EQ(first_peer.starts.front().repeated_write_count, 3);
+}
+
 TEST_F(WitnessRulesTest, ReadsWaitUntilTheWriterHasRepeatedItsUnansweredWrite) {
   const ByteRange range = MakeWriteRequest(2).body.range;
   SendWitnessReport(2, {.writer_epoch = 1, .unanswered_writes = {{2, range}}});

@@ -17,6 +17,9 @@ class WitnessReportTest : public FakeClusterTest {
  protected:
   void SetUp() override {
     controller_rpcs[0]->Serve(kReportUse, [this](const auto& packet, const Responder& responder) {
+      if (packet.body.is_closed()) {
+        unanswered_chunk_count = packet.body.unanswered_chunk_indexes_size();
+      }
       for (const proto::WitnessReport& report : packet.body.witness_reports()) {
         std::string_view bytes = report.unanswered_writes();
         listed_ids.emplace();
@@ -60,6 +63,7 @@ class WitnessReportTest : public FakeClusterTest {
 
   bool is_report_requested = false;
   std::optional<std::vector<RequestId>> listed_ids;
+  std::optional<int> unanswered_chunk_count;  // In the close.
   std::vector<Responder> space_checks;
 };
 
@@ -123,6 +127,23 @@ TEST_F(WitnessReportTest, FailedWriteWithholdsTheReportUntilALaterWriteIsAcknowl
   DeliverMessages();
   Answer(3, Status());
   EXPECT_THAT(RequestReport(), IsEmpty());
+}
+
+// K1064
+TEST_F(WitnessReportTest, CloseOmitsAChunkWhoseOnlyAttemptWasRefused) {
+  std::ignore = Write({0, 10});
+  DeliverMessages();
+  Answer(1, Status(StatusCode::kNoSpace));
+  volume.reset();
+  simulation.RunFor(1s);
+  EXPECT_EQ(unanswered_chunk_count, 0);
+}
+
+TEST_F(WitnessReportTest, CloseListsAChunkWithAnEarlierUnansweredAttempt) {
+  RefuseSecondAttempt();
+  volume.reset();
+  simulation.RunFor(1s);
+  EXPECT_EQ(unanswered_chunk_count, 1);
 }
 
 TEST_F(WitnessReportTest, OmitsAWriteWhoseOnlyAttemptWasRefused) {
