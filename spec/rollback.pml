@@ -5,6 +5,9 @@
  * writer repeats its one write until it accepts an acknowledgment, which may be delayed for any time.
  * Any number of replicas may crash, and replica 0 may then return to any earlier state.
  * WITNESS selects who gets the acknowledgment: one writer, one of two, or the leader.
+ * With ONE_WRITER, a witnessed merge repeats the unanswered write and adds a fork. A reader may have seen
+ * any committed write, and replica 1 may checkpoint it.
+ * Replica 2 is symmetric, and replica 0 cannot diverge.
  */
 
 #include "common.pml"
@@ -37,7 +40,10 @@ byte started[EPOCH_COUNT + 1];     /* Set of the replicas that have acknowledged
 bit has_written[EPOCH_COUNT + 1];
 byte holders[EPOCH_COUNT + 1];     /* Set of the replicas that have acknowledged that write. */
 byte acknowledged_epoch;           /* Of the acknowledgment that the writer has accepted, if any. */
-hidden byte acknowledged_record_is_kept, merged_epoch, witnessed_epoch;
+byte stable_epoch;                 /* Zero, or the epoch in which replica 1 took its checkpoint. */
+byte excluded[EPOCH_COUNT + 1];    /* Set of the values of stable_epoch that the log's forks exclude. */
+hidden byte acknowledged_record_is_kept, read_write_is_kept, checkpoint_matches_log;
+hidden byte merged_epoch, witnessed_epoch;
 
 #define SELF replicas[self]
 #define EPOCH SELF.sealed_epoch
@@ -62,6 +68,11 @@ inline add_replies(replies) {
     :: else
     fi
   }
+  excluded[current_epoch] = (MUTATED(FORK_NOT_INHERITED) -> 0 : excluded[merged_epoch]);
+  if
+  :: CONTAINS(replies, 1) && replicas[1].started_epoch == merged_epoch -> excluded[current_epoch] = 0
+  :: else
+  fi;
   is_merged[current_epoch] = true
 }
 
@@ -73,6 +84,17 @@ inline merge_logs(replies) {
   }
 }
 
+/* The merged checkpoint is zero, so each epoch after the merged one is excluded. */
+inline add_fork() {
+  for (j : 1 .. current_epoch - 1) {
+    if
+    :: merged_record[current_epoch] == 0 || (j > merged_epoch && !MUTATED(FORK_IGNORES_LOST_EPOCH)) ->
+       excluded[current_epoch] = excluded[current_epoch] | BIT(j)
+    :: else
+    fi
+  }
+}
+
 /* The witness stands in for the third replica. If the merge lacks its record, the epoch fails. */
 inline add_witnessed_replies(replies) {
   add_replies(replies);
@@ -80,8 +102,22 @@ inline add_witnessed_replies(replies) {
   :: (merged_epoch < witnessed_epoch && !MUTATED(WITNESS_IGNORES_EPOCH)) ||
      (merged_epoch == witnessed_epoch && merged_record[current_epoch] == 0) ->
      is_merged[current_epoch] = false;
-     merged_record[current_epoch] = 0
-  :: else
+     merged_record[current_epoch] = 0;
+     excluded[current_epoch] = 0
+  :: else ->
+#if WITNESS == ONE_WRITER
+     if
+     :: !CONTAINS(replies, 1) && !MUTATED(MERGE_WITHOUT_FORK) -> add_fork()
+     :: else
+     fi;
+     if
+     :: merged_record[current_epoch] == 0 && acknowledged_epoch == 0 &&
+        (has_written[1] || has_written[2]) && !MUTATED(WRITE_NOT_REPEATED) ->
+        merged_record[current_epoch] = current_epoch
+     :: else
+     fi;
+#endif
+     skip
   fi
 }
 
@@ -105,7 +141,10 @@ inline merge_beside_damage() {
 
 inline start_epoch(e) {
   d_step {
-    is_merged[e] && EPOCH <= e && SELF.started_epoch < e ->
+    is_merged[e] && EPOCH <= e && SELF.started_epoch < e &&
+    (self != 1 || !CONTAINS(excluded[e], stable_epoch)) ->
+    checkpoint_matches_log = self != 1 || stable_epoch == 0 || SELF.record == merged_record[e];
+    assert(checkpoint_matches_log);
     SELF.sealed_epoch = e;
     SELF.started_epoch = e;
     SELF.record = merged_record[e];
@@ -130,6 +169,13 @@ inline take_step() {
        SELF.record = EPOCH;
        holders[EPOCH] = holders[EPOCH] | BIT(self)
      }
+#if WITNESS == ONE_WRITER
+  :: d_step { /* C1 */
+       self == 1 && stable_epoch == 0 && EPOCH < EPOCH_COUNT && IS_FOLLOWING && SELF.record != 0 &&
+       IS_COMMITTED(EPOCH) ->
+       stable_epoch = EPOCH
+     }
+#endif
   :: d_step {
        self == 0 ->
        copy.sealed_epoch = SELF.sealed_epoch;
@@ -160,6 +206,13 @@ inline check_invariants() {
                                   merged_record[k] == LAST_RECORD(acknowledged_epoch);
     assert(acknowledged_record_is_kept)
   }
+#if WITNESS == ONE_WRITER
+  for (k : 2 .. current_epoch) {
+    read_write_is_kept = !is_merged[k] || merged_record[k] != 0 ||
+                         !(IS_COMMITTED(1) || (k > 2 && IS_COMMITTED(2)));
+    assert(read_write_is_kept)
+  }
+#endif
 }
 
 proctype run_replica(byte self) {
