@@ -110,6 +110,7 @@ struct ShardHost::Remote {
     is_change_posted = false;
     if (!shard) return {};
     ShardReport report = shard->BuildReport();
+    report.latencies.set_disk_operation_count(stall_detector.TakeCompletionCount());
     position = report.store.position;
     has_unconfirmed_replicas = report.has_unconfirmed_replicas;
     stored_version = store->GetAssignmentVersion();

@@ -20,6 +20,7 @@ struct LatencySamples {
     scheduling.AddCounts(report.scheduling_counts());
     work_cost += report.work_cost();
     disk_cost += report.disk_cost();
+    disk_operation_count += report.disk_operation_count();
     bulk_bytes += report.bulk_bytes();
   }
 
@@ -28,6 +29,7 @@ struct LatencySamples {
   LatencyHistogram scheduling;
   uint64_t work_cost = 0;
   uint64_t disk_cost = 0;
+  uint64_t disk_operation_count = 0;
   uint64_t bulk_bytes = 0;
 };
 

@@ -19,6 +19,10 @@ constexpr uint64_t kMinExplanatoryLoad = 64 * kMiB;
 constexpr uint64_t kMinSaturatingDiskLoad = 4 * kMiB;
 // The excesses of saturated disks under the same load differ by at most this factor.
 constexpr float kSimilarExcessFactor = 16;
+// A log write that waits for more operations of its own disk than this shows a queue.
+constexpr int64_t kMaxOperationCountAhead = 32;
+// No queue explains a lower latency: a disk can be slow, and complete many operations in parallel.
+constexpr Duration kMinQueueLatency = 16384us;
 constexpr float kBaselineDecay = 1.0F / 16;
 constexpr uint64_t kToleratedLoadDecayPeriods = 16;
 
@@ -103,10 +107,21 @@ std::vector<std::optional<LatencyExcess>> LatencyOutlierFinder::FindOutliers(
     excesses[index] =
         FindUnexplainedExcess(PoolPaths(nodes[index], is_at_fault, /*omits_worst_link=*/true),
                               baseline, nodes[index].load, usual_load, tolerated_loads_[index]);
+    if (excesses[index] && IsExplainedByQueue(nodes[index], baseline)) excesses[index].reset();
     if (excesses[index]) is_at_fault[index] = true;
   }
   DiscountSaturatedDisks(nodes, baseline, excesses);
   return excesses;
+}
+
+// Equal disks that are all saturated complete operations at one rate, but their queues differ.
+bool LatencyOutlierFinder::IsExplainedByQueue(const NodeLatencies& node,
+                                              const LatencyHistogram& baseline) const {
+  if (node.completion_interval == 0ns || earlier_baselines_.IsEmpty()) return false;
+  const Duration max_latency =
+      std::max(kMaxOperationCountAhead * node.completion_interval, kMinQueueLatency);
+  return !FindExcess(node.paths.front().histogram, baseline, 0, kMinExcessShare,
+                     LatencyHistogram::GetBucketIndex(max_latency) + 1);
 }
 
 // The latency of a saturated disk is its queue, which no multiple of the load bounds.
@@ -169,15 +184,14 @@ std::optional<LatencyExcess> LatencyOutlierFinder::FindUnexplainedExcess(
 
 std::optional<LatencyExcess> LatencyOutlierFinder::FindExcess(const LatencyHistogram& samples,
                                                               const LatencyHistogram& baseline,
-                                                              size_t load_distance,
-                                                              float min_share) const {
+                                                              size_t load_distance, float min_share,
+                                                              size_t end_index) const {
   // Without any baseline, only a stall counts.
   const size_t first_index = earlier_baselines_.IsEmpty() ? LatencyHistogram::kBucketCount - 1
                                                           : kMinExcessBucketIndex + load_distance;
   std::optional<LatencyExcess> largest;
-  for (size_t index = first_index; index < LatencyHistogram::kBucketCount &&
-                                   samples.CountSamples(index) >= kMinExcessSampleCount;
-       ++index) {
+  for (size_t index = first_index;
+       index < end_index && samples.CountSamples(index) >= kMinExcessSampleCount; ++index) {
     const size_t usual_index =
         index - kExcessBucketDistance - std::min(load_distance, index - kExcessBucketDistance);
     const float usual_share =

@@ -16,9 +16,11 @@ struct NodeLatencies {
   };
 
   std::vector<Path> paths;
-  uint64_t load = 0;       // A higher cost than the median explains a higher latency.
-  bool is_slow = false;    // If so, its samples say nothing about other nodes.
-  uint64_t disk_load = 0;  // Only for the latency of disks.
+  uint64_t load = 0;     // A higher cost than the median explains a higher latency.
+  bool is_slow = false;  // If so, its samples say nothing about other nodes.
+  // These two are only for the latency of disks.
+  uint64_t disk_load = 0;
+  Duration completion_interval{};  // The mean time between two operations. Zero if it is unknown.
 };
 
 // Finds the nodes whose latency far exceeds that of the others. Its work is proportional to the
@@ -42,7 +44,10 @@ class LatencyOutlierFinder {
                                                      uint64_t& tolerated_load) const;
   std::optional<LatencyExcess> FindExcess(const LatencyHistogram& samples,
                                           const LatencyHistogram& baseline, size_t load_distance,
-                                          float min_share) const;
+                                          float min_share,
+                                          size_t end_index = LatencyHistogram::kBucketCount) const;
+  // Whether the disk has an excess only because its own operations wait for each other.
+  bool IsExplainedByQueue(const NodeLatencies& node, const LatencyHistogram& baseline) const;
   // Clears the `excesses` of disks that may only be saturated.
   void DiscountSaturatedDisks(const std::vector<NodeLatencies>& nodes,
                               const LatencyHistogram& baseline,

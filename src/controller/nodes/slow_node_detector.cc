@@ -158,8 +158,12 @@ std::vector<NodeLatencies> SlowNodeDetector::CollectLocalLatencies(
     const LatencySamples& samples = node->latency_samples;
     latencies.push_back({.paths = {{.histogram = samples.*histogram}},
                          .load = samples.work_cost,
-                         .is_slow = node->is_slow,
-                         .disk_load = histogram == &LatencySamples::disk ? samples.disk_cost : 0});
+                         .is_slow = node->is_slow});
+    if (histogram != &LatencySamples::disk) continue;
+    latencies.back().disk_load = samples.disk_cost;
+    if (samples.disk_operation_count > 0) {
+      latencies.back().completion_interval = Duration(kPeriod / 1ns / samples.disk_operation_count);
+    }
   }
   return latencies;
 }

@@ -42,10 +42,11 @@ class SaturatedDiskTest : public ClusterTest {
     StartPageWrites(chunk_count, 16 * chunk_count);
     simulation_.RunFor(25s);
     EXPECT_EQ(written_chunk_indexes_.size(), chunk_count);
+    EXPECT_EQ(GetClusterStatus().failover_count(), 0);
   }
 
-  Task<> ReadRepeatedly(uint64_t offset) {
-    for (;; co_await simulation_.Sleep(20ms)) {
+  Task<> ReadRepeatedly(uint64_t offset, Duration interval = 20ms) {
+    for (;; co_await simulation_.Sleep(interval)) {
       const auto bytes = co_await volume_->Read({offset, kPageBytes});
       EXPECT_TRUE(bytes.ok());
     }
@@ -82,11 +83,48 @@ TEST_F(SaturatedDiskTest, LongQueuesOfTheLogsCauseNoFailover) {
   EXPECT_THAT(ListEpochs(), testing::Each(1));
 }
 
-// K991, which tests/simulation/open_bugs.txt runs as an expected failure.
-TEST_F(SaturatedDiskTest, DISABLED_FullLogsMakeNoNodeSlow) {
+// K755, K991.
+TEST_F(SaturatedDiskTest, FullLogsCauseNoFailover) {
   log_bytes_ = 16 * kMiB;
   CheckBacklog(240, 20us);
   EXPECT_TRUE(ListSlowNodes().empty()) << "a healthy node was marked slow";
+  EXPECT_THAT(ListEpochs(), testing::Each(1));
+}
+
+TEST_F(SaturatedDiskTest, SlowDiskIsFoundUnderABacklog) {
+  log_bytes_ = 16 * kMiB;
+  StartWithVolume(3, 3, 60);
+  for (TestNode& node : nodes_) SetServiceTime(node, 1ms, 20us);
+  StartPageWrites(60, 16 * 60);
+  simulation_.RunFor(3s);
+  SetServiceTime(nodes_[0], 30ms, 600us);
+  simulation_.RunFor(8s);
+  EXPECT_THAT(ListSlowNodes(), testing::ElementsAre(nodes_[0].name));
+}
+
+// K991, which tests/simulation/open_bugs.txt runs as an expected failure.
+TEST_F(SaturatedDiskTest, DISABLED_ReadsMakeNoNodeSlow) {
+  StartClusterWithLightLoad();
+  const std::string data(256 * kPageBytes, 'd');
+  ASSERT_TRUE(simulation_.RunUntilDone(volume_->Write(0, Buffer::CopyFrom(data))).ok());
+  simulation_.RunFor(10s);
+  for (uint64_t index = 0; index < 256; ++index)
+    tasks_.Add(ReadRepeatedly(index * kPageBytes, 0ns));
+  simulation_.RunFor(8s);
+  EXPECT_TRUE(ListSlowNodes().empty()) << "a healthy node was marked slow";
+}
+
+// K756, which tests/simulation/open_bugs.txt runs as an expected failure.
+TEST_F(SaturatedDiskTest, DISABLED_TwoSlowDisksUnderOneBusyChunkAreFound) {
+  StartClusterWithLightLoad();
+  for (TestNode& node : nodes_) SetServiceTime(node, 50us);
+  tasks_.Add(WriteRepeatedly(0, page_, 2ms));
+  StartPageWrites(1, 8);
+  const std::array slow_nodes = {&GetBackup(0), &GetBackup(1)};
+  for (TestNode* node : slow_nodes)
+    node->machine->GetDrive().GetOptions().latency.usual = {20ms, 20ms};
+  simulation_.RunFor(8s);
+  EXPECT_EQ(ListSlowNodes().size(), slow_nodes.size()) << "the slow disks hid each other";
 }
 
 TEST_F(SaturatedDiskTest, BusyChunkMakesNoNodeSlow) {
