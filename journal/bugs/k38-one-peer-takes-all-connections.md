@@ -28,3 +28,12 @@ Accepting and closing 3,500 still took 0.2 to 0.3 s on a busy machine, so `TCP_D
 **Cost.** A silent connection is closed 3 s later. A client whose preamble is incomplete while 1,024 others become so has to connect again.
 
 **Still open** (`test_stalled_handshakes_delay_another`). The same rule does not suit the TLS handshake. Before it ends, a peer that stalls equals one of a reconnecting fleet, whose handshakes would evict each other.
+
+## Stalled handshakes of one address
+
+Addresses took turns in the queue, but not for the slots, so each connection of any other address still waited up to 1 s for a stalled handshake to expire.
+An address with over a quarter of the slots now loses its oldest at once to one with under half as many. `TransportLimitsTest.StalledHandshakesOfOneHostDelayNoOther` shows it.
+
+**Cost.** A host with over 256 honest handshakes in progress on one thread may have to repeat some.
+
+**Still open.** The reproduction's connections all have one address, and it still fails, with 1.7 s. Nothing that a server sees before the certificate tells them apart: a stalling peer can replay a ClientHello.

@@ -7,6 +7,14 @@
 #include "base/tuning.h"
 
 namespace cleat {
+namespace {
+
+std::string FormatSourceHost(const SocketAddress& peer) {
+  const std::string address = FormatAddress(peer);
+  return address.substr(0, address.rfind(':'));
+}
+
+}  // namespace
 
 Task<> PendingHandshakes::WaitForSlot() {
   for (;; co_await Sleep(clock_, kHandshakeSlotPollInterval)) {
@@ -15,6 +23,17 @@ Task<> PendingHandshakes::WaitForSlot() {
     if (clock_.Now() - entries_.front().start_time >= kContendedHandshakeTimeout) break;
   }
   entries_.pop_front();
+}
+
+bool PendingHandshakes::TryPreempt(const std::string& source) {
+  if (4 * entries_.size() <= max_count_) return false;
+  std::erase_if(entries_, [](const Entry& entry) { return entry.task.IsDone(); });
+  if (entries_.empty() || entries_.front().source == source) return false;
+  const size_t held_count = std::ranges::count(entries_, entries_.front().source, &Entry::source);
+  const size_t own_count = std::ranges::count(entries_, source, &Entry::source);
+  if (4 * held_count <= max_count_ || held_count <= 2 * own_count + 1) return false;
+  if (entries_.size() >= max_count_) entries_.pop_front();
+  return true;
 }
 
 void PendingHandshakes::AddOrEvict(Task<> task) {
@@ -47,9 +66,10 @@ HandshakeWorker::HandshakeWorker(EventLoop& loop, std::vector<UringThread*> thre
 }
 
 void HandshakeWorker::Enqueue(Request request) {
+  const std::string host = FormatSourceHost(request.peer);
+  if (handshakes_.TryPreempt(host)) return StartHandshake(std::move(request));
   SourceQueue<Request>& queue = queues_[request.preamble.is_server != 0 ? 1 : 0];
-  const std::string address = FormatAddress(request.peer);
-  queue.Push(address.substr(0, address.rfind(':')), std::move(request));
+  queue.Push(host, std::move(request));
   if (!starter_.IsRunning()) starter_ = StartHandshakes();
 }
 
@@ -64,10 +84,15 @@ Task<> HandshakeWorker::StartHandshakes() {
       }
       if (!request) continue;
       co_await handshakes_.WaitForSlot();
-      handshakes_.Add(AuthenticatePeer(*std::move(request)));
+      StartHandshake(*std::move(request));
       co_await Sleep(loop_, 0ns);  // Lets the handshakes in progress continue.
     }
   }
+}
+
+void HandshakeWorker::StartHandshake(Request request) {
+  std::string host = FormatSourceHost(request.peer);
+  handshakes_.Add(AuthenticatePeer(std::move(request)), std::move(host));
 }
 
 Task<> HandshakeWorker::AuthenticatePeer(Request request) {

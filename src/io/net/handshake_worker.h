@@ -16,13 +16,20 @@ class PendingHandshakes {
 
   // At the limit, this cancels the oldest step once it has taken a second.
   Task<> WaitForSlot();
-  void Add(Task<> task) { entries_.push_back({clock_.Now(), std::move(task)}); }
+  // Returns whether a step of `source` may start ahead of the waiting ones: the source of the
+  // oldest step has over a quarter of the slots, and over twice as many. At the limit, it loses
+  // that step.
+  bool TryPreempt(const std::string& source);
+  void Add(Task<> task, std::string source = {}) {
+    entries_.push_back({clock_.Now(), std::move(source), std::move(task)});
+  }
   // As Add. At the limit, this cancels the oldest step at once.
   void AddOrEvict(Task<> task);
 
  private:
   struct Entry {
     Instant start_time;
+    std::string source;
     Task<> task;
   };
 
@@ -64,6 +71,7 @@ class HandshakeWorker {
 
  private:
   Task<> StartHandshakes();
+  void StartHandshake(Request request);
   Task<> AuthenticatePeer(Request request);
 
   EventLoop& loop_;

@@ -132,6 +132,22 @@ TEST(TransportLimitsTest, DaemonDoesNotQueueBehindAHostThatClaimsToBeOne) {
   EXPECT_LT(std::ranges::count_if(stalled, has_answer), kStalledCount / 2);
 }
 
+// K38. If each connection waited for kContendedHandshakeTimeout, they would exceed the timeout.
+TEST(TransportLimitsTest, StalledHandshakesOfOneHostDelayNoOther) {
+  constexpr int kStalledCount = 600;
+  TestNode server({.limits = {.max_pending_handshakes = 4, .handshake_timeout = 1h}});
+  const Endpoint endpoint = server.Listen();
+  std::deque<RawClient> stalled;
+  for (int count = 0; count < kStalledCount; ++count) {
+    stalled.emplace_back(endpoint, "127.0.0.2:0").Send(ViewBytes(Preamble{}));
+  }
+  const auto start_time = std::chrono::steady_clock::now();
+  for (int count = 0; count < 2 * kTestTimeout / kContendedHandshakeTimeout; ++count) {
+    EXPECT_EQ(RawClient(endpoint).ExchangePreambles({}).version, kTransportVersion);
+    ASSERT_LT(std::chrono::steady_clock::now() - start_time, kTestTimeout / 2);
+  }
+}
+
 TEST(SourceQueueTest, FullQueueDropsFromTheLargestSource) {
   SourceQueue<int> queue(3);
   for (int item = 1; item <= 4; ++item) queue.Push("flood", item);
