@@ -35,3 +35,13 @@ Release 0.3.0 ignores the URI, and credentials without it stay valid. `test_cred
 **Still open.** `test_credential_opens_equal_volume_id_of_other_cluster` still fails: one of its two archives is an upgraded copy of the other, so both clusters have the same ID.
 An administrator and the daemons must reach a cluster before it has an ID, and the empty one that a restore replaces. An ID for each credential directory was considered, and not built:
 the runbook creates a second directory with the same authority to replace etcd's, which equals the set-up of a second cluster.
+
+## An ID for each credential directory
+
+That obstacle was a wrong guess: the runbook copies only the `etcd-*` files from the second directory. A new directory now has a random ID, which is a third URI of its credentials.
+The TLS handshake fails if both certificates have one issuer and different IDs. Certificates of two issuers are not compared, so that one authority can still replace another.
+`test_credential_opens_equal_volume_id_of_other_cluster` and `test_other_directory_of_the_same_authority_is_not_trusted` show it.
+
+**Cost.** A lost directory can no longer be replaced just by running `create` again with the same external authority. The manual has the extra step.
+
+**Still open** (`test_credential_without_directory_id_opens_other_cluster`). A credential without an ID is accepted, or the upgrade from 0.3.0 would fail. An existing directory gets no ID, because two copies of it would get different ones.

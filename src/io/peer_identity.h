@@ -23,6 +23,7 @@ struct PeerIdentity {
   std::string name;            // For kChunkserver: the node name. Otherwise a label.
   uint64_t credential_id = 0;  // What a revocation names.
   uint64_t cluster_id = 0;     // The credential's, or else that of an inbound peer's Endpoint.
+  uint64_t directory_id = 0;   // Of the CredentialDirectory that has issued it. Zero if unknown.
 };
 
 }  // namespace cleat

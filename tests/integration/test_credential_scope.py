@@ -45,6 +45,19 @@ def test_sibling_authority_is_not_trusted(start_cluster, directory, bundle_has_r
             "--config", directory / name / "administrator/client.toml", "volume", "list")
 
 
+def test_other_directory_of_the_same_authority_is_not_trusted(shared_cluster, directory):
+    """K52. With the first directory's ID, the second one replaces it."""
+    own, other = shared_cluster.directory / "credentials", directory / "other"
+    addresses = [node.address for node in shared_cluster.list_nodes() if node.role == "controller"]
+    get_report(*CREATE, "--dir", other, "--controllers", ",".join(addresses),
+               "--authority", own / "authority.pem", "--authority-key", own / "authority.key")
+    command = ("--config", other / "administrator/client.toml", "volume", "list")
+    assert "belongs to another cluster" in get_error(*command)
+    shutil.copy(own / "directory-id", other)
+    get_report("credentials", "rotate", "--dir", other, other / "administrator")
+    get_report(*command)
+
+
 def test_bundle_of_another_cluster_is_refused(shared_cluster, volume_name, directory):
     cluster = shared_cluster
     other = directory / "other"

@@ -1,10 +1,12 @@
 #include "cli/credentials/credential_directory.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 
 #include "base/config_table.h"
 #include "base/files.h"
 #include "base/parse.h"
+#include "cli/admin_session.h"
 #include "io/tls/authority_trust.h"
 
 namespace cleat {
@@ -13,6 +15,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kMaxRevocationListBytes = 16 * kMiB;
+constexpr std::string_view kDirectoryIdName = "directory-id";
+constexpr uint64_t kMaxDirectoryIdBytes = 64;
 
 Status CreateLink(const fs::path& target, const fs::path& link) {
   std::error_code error;
@@ -41,12 +45,25 @@ Status CredentialDirectory::LinkAuthority(const AuthorityFiles& existing) const 
 
 Status CredentialDirectory::CreateMissingAuthorities() const {
   CLEAT_RETURN_IF_ERROR(CreatePrivateDirectory(path_));
+  // An existing directory may have copies, which would get different IDs.
+  if (!FileExists(GetAuthority(kEtcdFiles).certificate)) {
+    CLEAT_RETURN_IF_ERROR(WriteWholeFile(path_ / kDirectoryIdName,
+                                         FormatHexadecimalId(GenerateRequestToken()) + "\n"));
+  }
   for (const auto& [files, name] :
        {std::pair(kClusterFiles, "Cleat cluster"), std::pair(kEtcdFiles, "Cleat etcd")}) {
     const AuthorityFiles authority = GetAuthority(files);
     if (!FileExists(authority.certificate)) CLEAT_RETURN_IF_ERROR(CreateAuthority(authority, name));
   }
   return RewriteEtcdRevocationList();
+}
+
+Result<uint64_t> CredentialDirectory::ReadId() const {
+  const fs::path path = path_ / kDirectoryIdName;
+  if (!FileExists(path)) return 0;
+  CLEAT_ASSIGN_OR_RETURN(const std::string text, ReadWholeFile(path, kMaxDirectoryIdBytes));
+  const Result<uint64_t> id = ParseHexadecimalId(std::string(absl::StripAsciiWhitespace(text)));
+  return id.ok() ? id : id.status().WithContext(path.string());
 }
 
 Status CredentialDirectory::RewriteEtcdRevocationList() const {
@@ -82,6 +99,7 @@ Status CredentialDirectory::CheckOwnsCredential(const BundleFiles& files,
 Result<CertificateInfo> CredentialDirectory::IssueBundle(const CredentialSpec& spec,
                                                          const fs::path& bundle) const {
   CredentialSpec cluster_spec = spec;
+  CLEAT_ASSIGN_OR_RETURN(cluster_spec.identity.directory_id, ReadId());
   if (spec.identity.role == Role::kController) {
     // With one ID, one revocation covers both credentials.
     CLEAT_ASSIGN_OR_RETURN(const CertificateInfo etcd, IssueFiles(kEtcdFiles, spec, bundle));

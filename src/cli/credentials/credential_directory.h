@@ -23,7 +23,8 @@ inline constexpr std::string_view kEtcdRevocationListName = "etcd-revoked.crl";
 inline constexpr std::string_view kClientConfigName = "client.toml";
 
 // The directory that holds a cluster's two authorities, and issues bundles. Etcd has an authority
-// of its own, which signs only for etcd members and controllers.
+// of its own, which signs only for etcd members and controllers. Clusters may share the other, so
+// the directory has a random ID, which it puts in each credential. See io/net/handshake.cc.
 class CredentialDirectory {
  public:
   explicit CredentialDirectory(std::filesystem::path path) : path_(std::move(path)) {}
@@ -35,6 +36,7 @@ class CredentialDirectory {
   // Call before CreateMissingAuthorities, to sign with an existing authority. Its key is not
   // copied.
   Status LinkAuthority(const AuthorityFiles& existing) const;
+  // Also gives a new directory its ID.
   Status CreateMissingAuthorities() const;
   Status WriteEtcdRevocationList(std::span<const uint64_t> credential_ids) const;
   // Returns the IDs in that list, or none if it does not exist.
@@ -51,6 +53,8 @@ class CredentialDirectory {
                                           const std::filesystem::path& bundle) const;
 
  private:
+  // Returns zero for a directory of release 0.3.0.
+  Result<uint64_t> ReadId() const;
   // Creates a missing list, and converts one that release 0.2.0 stored.
   Status RewriteEtcdRevocationList() const;
   AuthorityFiles GetAuthority(const BundleFiles& files) const;

@@ -1,6 +1,7 @@
 #include "io/net/handshake.h"
 
 #include <openssl/err.h>
+#include <openssl/x509v3.h>
 
 #include "base/memory_reserve.h"
 #include "io/tls/identity_uri.h"
@@ -91,10 +92,31 @@ Task<Status> ExchangeTlsMessages(AsyncSocket& socket, SSL& ssl) {
   }
 }
 
+// One authority may sign for several clusters, each of which has its own credential directory. A
+// second authority is trusted only on purpose, as while it replaces the first.
+Status CheckSameDirectory(X509& own, X509& peer, uint64_t peer_directory_id) {
+  const ASN1_OCTET_STRING* own_key_id = X509_get0_authority_key_id(&own);
+  const ASN1_OCTET_STRING* peer_key_id = X509_get0_authority_key_id(&peer);
+  if (peer_directory_id == 0 || X509_issuer_name_cmp(&own, &peer) != 0 ||
+      (own_key_id != nullptr && peer_key_id != nullptr &&
+       ASN1_OCTET_STRING_cmp(own_key_id, peer_key_id) != 0)) {
+    return {};
+  }
+  CLEAT_ASSIGN_OR_RETURN(const CertificateInfo info, GetCertificateInfo(own));
+  const uint64_t own_id = info.identity.directory_id;
+  if (own_id == 0 || own_id == peer_directory_id) return {};
+  return {StatusCode::kPermissionDenied,
+          "it belongs to another cluster: its credential directory has the ID {:016x}, and that of "
+          "this process's certificate has {:016x}",
+          peer_directory_id, own_id};
+}
+
 Result<CertificateInfo> GetPeerInfo(const SSL& ssl) {
   const STACK_OF(X509)* chain = SSL_get0_verified_chain(&ssl);
   CLEAT_CHECK(sk_X509_num(chain) > 0);
   CLEAT_ASSIGN_OR_RETURN(CertificateInfo info, GetCertificateInfo(*sk_X509_value(chain, 0)));
+  CLEAT_RETURN_IF_ERROR(CheckSameDirectory(*SSL_get_certificate(&ssl), *sk_X509_value(chain, 0),
+                                           info.identity.directory_id));
   info.expiration_time = GetPeerExpiration(ssl).GetEarliestTime();
   return info;
 }

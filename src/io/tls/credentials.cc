@@ -99,8 +99,10 @@ Result<OpenSslPtr<GENERAL_NAMES>> MakeAlternativeNames(const CredentialSpec& spe
   OpenSslPtr<GENERAL_NAMES> names(GENERAL_NAMES_new());
   CLEAT_ASSIGN_OR_RETURN(const std::string uri, FormatIdentityUri(spec.identity));
   CLEAT_RETURN_IF_ERROR(AddAlternativeName(*names, GEN_URI, uri));
-  if (const uint64_t cluster_id = spec.identity.cluster_id; cluster_id != 0) {
-    CLEAT_RETURN_IF_ERROR(AddAlternativeName(*names, GEN_URI, FormatClusterUri(cluster_id)));
+  for (const auto& [scheme, id] : {std::pair(kClusterUriScheme, spec.identity.cluster_id),
+                                   std::pair(kDirectoryUriScheme, spec.identity.directory_id)}) {
+    if (id != 0)
+      CLEAT_RETURN_IF_ERROR(AddAlternativeName(*names, GEN_URI, FormatIdUri(scheme, id)));
   }
   for (const std::string& host : spec.hosts) {
     if (AddAlternativeName(*names, GEN_IPADD, host).ok()) continue;

@@ -103,14 +103,14 @@ Result<PeerIdentity> ParseIdentityUri(std::string_view uri) {
   return identity;
 }
 
-std::string FormatClusterUri(uint64_t cluster_id) {
-  return fmt::format("{}{:016x}", kClusterUriScheme, cluster_id);
+std::string FormatIdUri(std::string_view scheme, uint64_t id) {
+  return fmt::format("{}{:016x}", scheme, id);
 }
 
-Result<uint64_t> ParseClusterUri(std::string_view uri) {
-  if (const auto id = ParseInteger<uint64_t>(uri.substr(kClusterUriScheme.size()), 16)) return *id;
-  return Status(StatusCode::kInvalidArgument, "URI \"{}\" is not {}CLUSTER_ID",
-                EscapeForMessage(uri), kClusterUriScheme);
+Result<uint64_t> ParseIdUri(std::string_view scheme, std::string_view uri) {
+  if (const auto id = ParseInteger<uint64_t>(uri.substr(scheme.size()), 16)) return *id;
+  return Status(StatusCode::kInvalidArgument, "URI \"{}\" is not {}HEXADECIMAL_ID",
+                EscapeForMessage(uri), scheme);
 }
 
 }  // namespace cleat

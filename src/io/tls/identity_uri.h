@@ -2,7 +2,8 @@
 
 // The encoding of a PeerIdentity as a certificate's URI subject alternative name:
 // cleat:v1/ROLE/VOLUME_ID/NAME, with NAME percent-encoded. A second one, cleat-cluster:CLUSTER_ID,
-// may restrict it to one cluster. Release 0.3.0 ignores that one.
+// may restrict it to one cluster. A third, cleat-directory:DIRECTORY_ID, names the credential
+// directory that has issued it. Release 0.3.0 ignores those two.
 
 #include <string>
 #include <string_view>
@@ -14,6 +15,7 @@ namespace cleat {
 
 inline constexpr std::string_view kIdentityUriScheme = "cleat:";
 inline constexpr std::string_view kClusterUriScheme = "cleat-cluster:";
+inline constexpr std::string_view kDirectoryUriScheme = "cleat-directory:";
 
 // Returns the lowercase name, such as "chunkserver".
 std::string_view GetRoleName(Role role);
@@ -23,8 +25,8 @@ std::string_view GetRoleName(Role role);
 Result<std::string> FormatIdentityUri(const PeerIdentity& identity);
 Result<PeerIdentity> ParseIdentityUri(std::string_view uri);
 
-std::string FormatClusterUri(uint64_t cluster_id);
-// `uri` starts with kClusterUriScheme.
-Result<uint64_t> ParseClusterUri(std::string_view uri);
+std::string FormatIdUri(std::string_view scheme, uint64_t id);
+// `uri` starts with `scheme`.
+Result<uint64_t> ParseIdUri(std::string_view scheme, std::string_view uri);
 
 }  // namespace cleat

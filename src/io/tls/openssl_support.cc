@@ -35,13 +35,17 @@ Result<PeerIdentity> GetIdentity(const X509& certificate) {
       X509_get_ext_d2i(&certificate, NID_subject_alt_name, nullptr, nullptr)));
   std::vector<std::string_view> uris;
   uint64_t cluster_id = 0;
+  uint64_t directory_id = 0;
   for (int index = 0; index < sk_GENERAL_NAME_num(names.get()); ++index) {
     const GENERAL_NAME* name = sk_GENERAL_NAME_value(names.get(), index);
     if (name->type != GEN_URI) continue;
     const std::string_view uri = ViewString(name->d.uniformResourceIdentifier);
     if (uri.starts_with(kIdentityUriScheme)) uris.push_back(uri);
     if (uri.starts_with(kClusterUriScheme)) {
-      CLEAT_ASSIGN_OR_RETURN(cluster_id, ParseClusterUri(uri));
+      CLEAT_ASSIGN_OR_RETURN(cluster_id, ParseIdUri(kClusterUriScheme, uri));
+    }
+    if (uri.starts_with(kDirectoryUriScheme)) {
+      CLEAT_ASSIGN_OR_RETURN(directory_id, ParseIdUri(kDirectoryUriScheme, uri));
     }
   }
   if (uris.size() != 1) {
@@ -51,6 +55,7 @@ Result<PeerIdentity> GetIdentity(const X509& certificate) {
   }
   CLEAT_ASSIGN_OR_RETURN(PeerIdentity identity, ParseIdentityUri(uris[0]));
   identity.cluster_id = cluster_id;
+  identity.directory_id = directory_id;
   return identity;
 }
 

@@ -109,6 +109,22 @@ def test_credential_opens_equal_volume_id_of_other_cluster():
     check_outcome(status != "ok", f"expected a refusal from the other cluster; got {status}")
 
 
+def test_credential_without_directory_id_opens_other_cluster():
+    """K52: the administrator of a second credential directory with the same authority lists the
+    volumes. Like one of release 0.3.0, that directory has no ID. Control: it has one."""
+    cluster = start_cluster("--controllers", "1")
+    own, other = cluster.directory / "credentials", cluster.root / "other"
+    cluster.run("credentials", "create", "--dir", other, "--etcd", "127.0.0.1", "--controllers",
+                cluster.get_node("controller-1").address, "--authority", own / "authority.pem",
+                "--authority-key", own / "authority.key")
+    if not IS_CONTROL:
+        (other / "directory-id").unlink()
+    cluster.run("credentials", "rotate", "--dir", other, other / "administrator")
+    cluster.config = other / "administrator/client.toml"
+    output = get_output(cluster.run("volume", "list", check=False))
+    check_outcome("belongs to another cluster" in output, f"expected a refusal; got {output}")
+
+
 def test_credential_for_old_volume_names_its_cluster():
     """K52: two clusters of release 0.1.0 have a volume with ID 2, and one authority signs a
     reader for each. Both name the second's controller. Control: the first's is for ID 1."""
