@@ -145,6 +145,14 @@ class Rpc final : public MessageReceiver {
     Register(method.id, MessageKind::kRequest, method.senders,
              [handler](const std::shared_ptr<Channel>& channel, const Envelope& envelope,
                        Message message) {
+               if constexpr (requires { Request::descriptor(); }) {
+                 const Status status =
+                     CheckValueCount(channel->GetPeer(), *Request::descriptor(), message);
+                 if (!status.ok()) {
+                   Responder(channel, envelope).SendStatus(status);
+                   return true;
+                 }
+               }
                auto packet = DecodeMessage<Request>(std::move(message));
                if (packet) handler(std::move(*packet), Responder(channel, envelope));
                return packet.has_value();

@@ -14,6 +14,10 @@
 #include "io/network.h"
 #include "rpc/access.h"
 
+namespace google::protobuf {
+class Descriptor;
+}
+
 namespace cleat {
 
 enum class MessageKind : uint16_t { kNotification = 1, kRequest = 2, kResponse = 3 };
@@ -81,6 +85,11 @@ Buffer AllocateHeader(const Envelope& envelope, size_t body_bytes);
 Buffer EncodeHeader(const Envelope& envelope, std::string_view body, std::string_view trailer);
 // Equal bodies give equal bytes, map fields included, because the simulator's trace hashes them.
 Buffer EncodeHeader(const Envelope& envelope, const google::protobuf::MessageLite& body);
+
+// Fails if `message` is from a writer's or reader's credential, and its body of `type` has more
+// values than any of their requests needs. Parsing 16 MiB of empty ones would take up to a second.
+Status CheckValueCount(const PeerIdentity& sender, const google::protobuf::Descriptor& type,
+                       const Message& message);
 
 template <typename Body>
 Message EncodeMessage(Envelope envelope, Packet<Body> packet) {

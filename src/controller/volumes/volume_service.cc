@@ -183,7 +183,7 @@ Status CheckWriterSurvives(const LeaderContext& context, const VolumeState& volu
   if (!fenced_epoch || *fenced_epoch == 0 || *fenced_epoch >= GetWriterEpochOfNewChunks(resized) ||
       GetChunkCount(resized.size_bytes()) == volume.chunks.size() ||
       resized.open_writers().empty() ||
-      (context.volume_users.List(volume.GetId(), context.Now()).empty() &&
+      (context.volume_users.CountUsers(volume.GetId(), context.Now()) == 0 &&
        context.Now() >= context.elected_at + VolumeUsers::kDiscoveryDelay)) {
     return {};
   }
@@ -285,9 +285,9 @@ Status CheckNotInUse(const LeaderContext& context, const VolumeState& volume) {
     return {StatusCode::kConflict, "volume {} has {} snapshots; delete them, or pass --force",
             volume.record.name(), volume.record.snapshots_size()};
   }
-  std::vector<std::string> users = context.volume_users.List(volume.GetId(), context.Now());
-  if (const size_t user_count = users.size(); user_count > 0) {
-    users.resize(std::min(user_count, kMaxListedUsers));
+  if (const size_t user_count = context.volume_users.CountUsers(volume.GetId(), context.Now());
+      user_count > 0) {
+    const auto users = context.volume_users.List(volume.GetId(), context.Now(), kMaxListedUsers);
     return {StatusCode::kConflict,
             "volume {} is in use by {} open handles: {}. Close them, wait up to {} s for a reader "
             "that has died, or pass --force",

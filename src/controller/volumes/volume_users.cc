@@ -47,10 +47,18 @@ std::vector<std::pair<VolumeId, ChainExpiration>> VolumeUsers::ListExpirations(I
   return expirations;
 }
 
-std::vector<std::string> VolumeUsers::List(VolumeId volume, Instant now) const {
+size_t VolumeUsers::CountUsers(VolumeId volume, Instant now) const {
+  return std::count_if(
+      users_.lower_bound({volume.value, 0}), users_.upper_bound({volume.value, UINT64_MAX}),
+      [now](const auto& entry) { return now - entry.second.reported_at < kExpiry; });
+}
+
+std::vector<std::string> VolumeUsers::List(VolumeId volume, Instant now, size_t max_count) const {
   std::vector<std::string> descriptions;
   for (auto entry = users_.lower_bound({volume.value, 0});
-       entry != users_.end() && entry->first.first == volume.value; ++entry) {
+       entry != users_.end() && entry->first.first == volume.value &&
+       descriptions.size() < max_count;
+       ++entry) {
     const Duration age = now - entry->second.reported_at;
     if (age >= kExpiry) continue;
     descriptions.push_back(

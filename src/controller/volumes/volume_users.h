@@ -24,8 +24,9 @@ class VolumeUsers {
   void Record(VolumeId volume, const proto::VolumeUser& user, const PeerIdentity& peer,
               Instant now);
   void Remove(VolumeId volume, uint64_t handle_id) { users_.erase({volume.value, handle_id}); }
-  // Returns a printable description of each user of `volume`.
-  std::vector<std::string> List(VolumeId volume, Instant now) const;
+  size_t CountUsers(VolumeId volume, Instant now) const;
+  // Returns a printable description of each user of `volume`, up to `max_count`.
+  std::vector<std::string> List(VolumeId volume, Instant now, size_t max_count) const;
   // Returns a warning about the handles of release 0.2.0 that opened before the controllers were
   // upgraded, or an empty string.
   std::string DescribeUnsupportedUsers(Instant now) const;

@@ -87,14 +87,14 @@ def test_revoked_reader_does_not_stall_writer():
 
 
 def test_reader_floods_controller_with_large_requests():
-    """K860: trigger: a reader's credential sends requests for routes of 16 MB, each with 5 million
-    empty entries, on 16 connections. Control: they have one entry."""
+    """K860: trigger: a reader's credential sends requests for routes of 16 MB, on 16
+    connections. Control: they have a few bytes."""
     cluster = start_cluster("--controllers", "1")
     cluster.create_volume()
     cluster.wait_until_healthy()
     bundle = issue_credential(cluster, "reader", "db")
     request = (encode_field(1, cluster.get_volume_id())
-               + encode_field(140, b"") * (1 if IS_CONTROL else 5_300_000))
+               + encode_field(2000, bytes(3 if IS_CONTROL else 15_900_000)))
     port, deadline, accepted_counts = cluster.get_port("controller-1"), time.monotonic() + 8, []
 
     def send_requests():

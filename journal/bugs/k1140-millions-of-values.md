@@ -1,0 +1,16 @@
+# K1140, K1141: single requests of a volume's credential took unbounded work
+
+**Found by** `BoundedWorkTest` (model-written). It inflates each field of each request that a writer's or reader's credential may send, and measures the longest event's CPU time and the response. It fails if a server has such a method that it does not send.
+
+| ID | How it showed | Cause | Fix |
+| --- | --- | --- | --- |
+| K1140 | One request of 15 MiB occupied the controller's thread for up to 0.9 s | Millions of empty or unknown fields were parsed, and copied with the request, before any check | `CheckValueCount` counts the values in the encoded bytes, and refuses over 131,072 |
+| K1141 | After 7,000 reports of one credential, each `kGetVolume` returned 4.9 MB | It described every handle | It describes 1,024, and counts the others |
+
+No event of the chunkserver took over 50 ms.
+
+**Cost.** A second pass over a client's requests above 128 KiB. The reproduction of [K860](k860-client-floods-controller.md) now pads its requests with one large field, because millions of small ones are refused.
+
+**Left.** The bound is for one request. At its 250 requests a second, a writer's credential can fetch 4 MiB of reader states with each.
+
+**Tests.** `BoundedWorkTest.MillionsOfValuesAreNotParsed` and `HandlesOfOneVolume`.
