@@ -30,3 +30,9 @@ The rule that two chunkservers confirm an ID is removed. Metadata that has lost 
 
 **Still open** (`[restore]`). After a restore, a true revocation that one chunkserver alone has saved equals a forged one, unless it is signed. Signing was not built: the lists that 0.3.0 saved have no signatures,
 so the leader would have to lose those revocations, or accept any list that claims to be one.
+
+## What the removed rule covered
+
+Its test had asserted that two chunkservers bring back a revocation that etcd has lost. A chunkserver that has saved a revocation has also seen its metadata version, so such a rollback is usually detected.
+`RevocationRollbackTest.ChunkserversSupplyItAfterTheRestore` asserts that the revocation then returns. It is lost only if those chunkservers are a minority and return after the others, so that they look like disks of a copy.
+`MinorityOfLateChunkserversSuppliesIt` is that case, as an expected failure. Their report equals that of two forged credentials with a raised version, so accepting it would reopen `[two]`.

@@ -25,3 +25,7 @@ None of these was built.
 | One etcd user for each controller, which `revoke` deletes | Controllers use etcd's JSON gateway, which does not take a certificate's name as the user. They would need passwords, and the administrator a route to etcd |
 | An agent beside each member that rewrites the list and restarts it | A revoked ID does not show its role, so every revocation of a client would restart etcd. The holder could also remove its ID first |
 | Certificates for etcd that last minutes | Their authority's key would have to be online, and an open connection still outlives its certificate |
+
+**Failed attempt.** The first option was tried on etcd 3.4.23 with the bundles of `credentials create`: a user with a password, and `auth enable`. The gateway then answered every request of a controller's certificate,
+`/v3/auth/authenticate` included, with "CommonName of client sending a request against gateway will be ignored". Every issued certificate has a common name, so that step stops all controllers until each has a new bundle and a password,
+and a controller of 0.3.0 cannot send one. `test_revoked_controller_keeps_etcd_connection` stays an expected failure.

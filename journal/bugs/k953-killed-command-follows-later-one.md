@@ -17,3 +17,10 @@ first and then wait for every chunk, so they wait for their turn but delay no la
 delays the administrator's commands on that volume, until it stops or is revoked.
 
 **Tests.** `CopyOfAKilledDeletionFollowsNoWritersOpen` and `RunningRemovalFollowsNoLaterCancellation` fail without the fix. Both original reproductions pass with it.
+
+## A wait for the lock, and frequent opens
+
+**Found by** reading the fix (model-run). The ticket was checked before the wait for an earlier command, so a killed deletion that waited there still followed a writer's open. The opens are now checked after that wait.
+
+An attempt that an open has overtaken now keeps further opens out until its next attempt starts, as a restore does ([K893](k893-overtaken-restore.md)). That ends the delay under **Cost**.
+If the command was killed, a writer's open waits for 1 to 5 s. `WaitingDeletionFollowsNoWritersOpen` and `FrequentOpensOvertakeOnlyOneAttempt` show both.

@@ -8,8 +8,8 @@ namespace {
 constexpr size_t kMaxEntriesOfWriter = 16'384;
 constexpr size_t kMaxWaitersOfCommand = 16;
 constexpr Duration kLedgerRemovalInterval = 5s;
-constexpr Duration kMinRestoreRetryTime = 1s;
-constexpr Duration kMaxRestoreRetryTime = 5s;
+constexpr Duration kMinRetryTime = 1s;
+constexpr Duration kMaxRetryTime = 5s;
 
 }  // namespace
 
@@ -21,9 +21,32 @@ proto::ChangeTicket ChangeLedger::IssueTicket() {
   return ticket;
 }
 
-void ChangeLedger::RecordChange(const std::string& subject) {
+Status ChangeLedger::RecordChange(const std::string& subject) {
   RemoveExpiredEntries();
-  accounts_[0].latest_issue_times[subject] = Duration(IssueTicket().issue_time_ns());
+  UnticketedChanges& changes = unticketed_changes_[subject];
+  if (context_.Now() < changes.retry_deadline) {
+    return {StatusCode::kUnavailable, "an administrator's command on {} is about to start",
+            subject};
+  }
+  changes.latest_time = Duration(IssueTicket().issue_time_ns());
+  return {};
+}
+
+Status ChangeLedger::CheckUnticketedChanges(const std::string& subject, Duration issue_time) {
+  const auto entry = unticketed_changes_.find(subject);
+  if (entry == unticketed_changes_.end()) return {};
+  UnticketedChanges& changes = entry->second;
+  if (changes.latest_time < issue_time) {
+    changes.retry_deadline = Instant::min();
+    return {};
+  }
+  // Frequent changes would overtake each further attempt too.
+  changes.retry_deadline = ComputeRetryDeadline(issue_time);
+  return {StatusCode::kUnavailable, "a writer's open has overtaken this request"};
+}
+
+Instant ChangeLedger::ComputeRetryDeadline(Duration issue_time) const {
+  return context_.Now() + std::min(kMinRetryTime + 4 * (GetTermAge() - issue_time), kMaxRetryTime);
 }
 
 Task<Semaphore::Permit> ChangeLedger::LockSubject(std::string subject) {
@@ -35,7 +58,8 @@ Task<Semaphore::Permit> ChangeLedger::LockSubject(std::string subject) {
 }
 
 Task<> ChangeLedger::ServeAttempt(proto::ChangeTicket ticket, std::string subject,
-                                  Responder responder, std::function<Task<Outcome>()> execute) {
+                                  Responder responder,
+                                  std::function<Task<Outcome>(Semaphore::Permit)> execute) {
   RemoveExpiredEntries();
   const bool is_administrator = kAdministrators.Contains(responder.GetPeer().role);
   Account& account = accounts_[is_administrator ? 0 : responder.GetPeer().credential_id];
@@ -71,7 +95,11 @@ Task<> ChangeLedger::ServeAttempt(proto::ChangeTicket ticket, std::string subjec
   Command& command = account.commands[token];
   command.waiters.push_back(std::move(responder));
 
-  Outcome outcome = co_await execute();
+  Semaphore::Permit lock = co_await LockSubject(subject);
+  // After the wait, because a writer's open takes no lock.
+  const Status order = is_administrator ? CheckUnticketedChanges(subject, issue_time) : Status();
+  Outcome outcome{[order](const Responder& waiter) { waiter.SendStatus(order); }};
+  if (order.ok()) outcome = co_await execute(std::move(lock));
   for (const Responder& waiter : std::exchange(command.waiters, {})) outcome.reply(waiter);
   if (outcome.is_final) {
     command.reply = std::move(outcome.reply);
@@ -96,11 +124,7 @@ Status ChangeLedger::CheckTicket(Account& account, const proto::ChangeTicket& ti
   if (subject.empty() ? issue_time < account.latest_issue_time
                       : latest != account.latest_issue_times.end() && issue_time < latest->second) {
     // Frequent commands would overtake each further attempt of a restore too.
-    if (subject.empty()) {
-      account.restore_retry_deadline =
-          context_.Now() +
-          std::min(kMinRestoreRetryTime + 4 * (GetTermAge() - issue_time), kMaxRestoreRetryTime);
-    }
+    if (subject.empty()) account.restore_retry_deadline = ComputeRetryDeadline(issue_time);
     return {StatusCode::kUnavailable, "a later request has overtaken this one"};
   }
   return {};
@@ -117,6 +141,10 @@ void ChangeLedger::RemoveExpiredEntries() {
     });
   }
   std::erase_if(subject_locks_, [](const auto& entry) { return entry.second.expired(); });
+  std::erase_if(unticketed_changes_, [&](const auto& entry) {
+    return GetTermAge() > entry.second.latest_time + kMaxTicketTimeout &&
+           now >= entry.second.retry_deadline && !subject_locks_.contains(entry.first);
+  });
   std::erase_if(accounts_, [](const auto& entry) {
     return entry.second.commands.empty() && entry.second.latest_issue_times.empty();
   });

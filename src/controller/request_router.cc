@@ -21,6 +21,8 @@ namespace {
 constexpr size_t kMaxPendingRequests = 16'384;
 constexpr size_t kQueriesPerSlice = 64;
 constexpr size_t kMaxWaitingQueries = 65'536;
+// One credential can report thousands of handles.
+constexpr size_t kMaxDescribedUsers = 1024;
 
 template <typename Response>
 void Respond(const Responder& responder, Result<Response> result) {
@@ -38,12 +40,12 @@ Task<> RespondLater(Responder responder, Task<Result<Response>> task,
   Respond(responder, co_await task);
 }
 
-// A handler may wait before it stores its change, so the next command for `subject` waits for it.
+// A handler may wait before it stores its change, so `lock` delays the next command for its
+// subject.
 template <typename Request, typename Response, typename Handler>
-Task<ChangeLedger::Outcome> ExecuteInOrder(Leader& leader, std::string subject, Handler handler,
+Task<ChangeLedger::Outcome> ExecuteInOrder(Leader& leader, Semaphore::Permit lock, Handler handler,
                                            Request request, PeerIdentity peer,
                                            [[maybe_unused]] std::shared_ptr<int> slot) {
-  Semaphore::Permit lock = co_await leader.GetChangeLedger().LockSubject(std::move(subject));
   const Task<Result<Response>> task = handler(leader, request, peer);
   // These store their change first, and then wait for every chunk.
   if constexpr (std::is_same_v<Request, proto::CreateSnapshotRequest> ||
@@ -201,9 +203,10 @@ class Router {
           const std::string subject = GetChangeSubject(leader.GetContext().state, request);
           return leader.AddRequest(leader.GetChangeLedger().ServeAttempt(
               request.ticket(), subject, responder,
-              [&leader, subject, handler, slot, request, peer = responder.GetPeer()] {
-                return ExecuteInOrder<Request, Response>(leader, subject, handler, request, peer,
-                                                         slot);
+              [&leader, handler, slot, request,
+               peer = responder.GetPeer()](Semaphore::Permit lock) {
+                return ExecuteInOrder<Request, Response>(leader, std::move(lock), handler, request,
+                                                         peer, slot);
               }));
         }
       }
@@ -305,7 +308,9 @@ void ServeVolumeMethods(Router& router) {
     // A killed command must not delete or recover what this writer stores.
     if (request.as_writer() && kWriters.Contains(peer.role) &&
         FindPermittedVolume(context.state, request.name(), peer).ok()) {
-      leader.GetChangeLedger().RecordChange(FormatSubject("volume", request.name()));
+      const Status status =
+          leader.GetChangeLedger().RecordChange(FormatSubject("volume", request.name()));
+      if (!status.ok()) return MakeCompletedTask(Result<proto::VolumeRoutes>(status));
     }
     return AddClusterIdWhenDone(context,
                                 OpenVolume(context, leader.GetRestoreVerifier(), request, peer));
@@ -344,10 +349,14 @@ void ServeVolumeMethods(Router& router) {
   router.ServeQuery(kGetVolume, [](LeaderContext& context, const auto& request, const auto& peer) {
     Result<proto::VolumeInfo> info = DescribeVolume(context.state, request.name(), peer);
     if (!info.ok()) return info;
-    const auto users = context.volume_users.List({info->volume().volume_id()}, context.Now());
+    const VolumeId id{info->volume().volume_id()};
+    const auto users = context.volume_users.List(id, context.Now(), kMaxDescribedUsers);
     info->mutable_users()->Add(users.begin(), users.end());
-    info->set_may_lack_users(
-        !context.KnowsAllUsers(*context.state.FindVolume({info->volume().volume_id()})));
+    if (const size_t count = context.volume_users.CountUsers(id, context.Now());
+        count > users.size()) {
+      info->add_users(fmt::format("{} more handles", count - users.size()));
+    }
+    info->set_may_lack_users(!context.KnowsAllUsers(*context.state.FindVolume(id)));
     return info;
   });
 }

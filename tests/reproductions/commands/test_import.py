@@ -10,6 +10,7 @@ from pathlib import Path
 from harness.command import CLEAT
 from testbed.client import OpenError, Volume, fill_range
 from testbed.cluster import CHUNKSERVERS, Cluster, start_cluster
+from testbed.conditions import wait_for_empty_logs
 from testbed.disks import list_free_mib, restart_on_disk
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import LoggedProcess, get_output, pause_processes
@@ -210,6 +211,40 @@ def test_import_that_fills_disks_is_cancelled():
     check_outcome(contents == "m0",
                   f"""expected the earlier contents "m0" after the failed imports {results}; the
                   volume gave {contents}, with {list_free_mib(mount_points)} MiB free""")
+
+
+def test_cancelled_import_lacks_space_for_base():
+    """K895: a truncated incremental import has discarded the data of its base, and other files take
+    the free space before it is cancelled. Control: they take none."""
+    base_size = 64 * MIB
+    cluster = start_cluster("--controllers", 1, "--log-size", "16MiB")
+    cluster.create_volume("db")
+    writer = Volume("db", is_writer=True)
+    for offset in range(0, base_size, MIB):
+        writer.write_checked(offset, b"m" * MIB)
+    cluster.run("snapshot", "create", "db", "monday")
+    assert writer.discard_range(0, base_size) == "ok"
+    for offset in range(base_size, base_size + BATCH_SIZE + 2 * MIB, MIB):
+        writer.write_checked(offset, b"t" * MIB)
+    writer.close_volume()
+    cluster.run("snapshot", "create", "db", "tuesday")
+    full_path, incremental_path = cluster.root / "monday.cleat", cluster.root / "tuesday.cleat"
+    cluster.run("snapshot", "export", "db@monday", full_path)
+    cluster.run("snapshot", "export", "db@tuesday", incremental_path, "--since", "monday")
+    cluster.run("volume", "delete", "db", "--force")
+    assert poll_until(lambda: not any(cluster.directory.glob("*/data/*.image")))
+    mount_points = [restart_on_disk(cluster, name, 400) for name in CHUNKSERVERS]
+    cluster.wait_until_healthy()
+    cluster.run("snapshot", "import", full_path, "restored")
+    importer = start_piped_import(cluster, incremental_path.read_bytes()[:-1])
+    wait_for_empty_logs(cluster)
+    for mount_point, free_mib in zip(mount_points, list_free_mib(mount_points)):
+        with open(mount_point / "other", "wb") as file:
+            os.posix_fallocate(file.fileno(), 0, 1 if IS_CONTROL else (free_mib - 24) * MIB)
+    result = finish_import(importer)
+    contents = describe_contents("restored", base_size)
+    check_outcome(contents == "m" * (base_size // MIB),
+                  f"expected the base after the cancelled import ({result}); got {contents}")
 
 
 def test_import_completes_under_bandwidth_limit():

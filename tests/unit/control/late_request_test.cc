@@ -1,6 +1,7 @@
 // Late and repeated copies of every changing request. See controller/change_ledger.h.
 
 #include "controller/change_ledger.h"
+#include "rpc/routing_methods.h"
 #include "rpc/snapshot_methods.h"
 #include "unit/control/test_cluster.h"
 
@@ -98,6 +99,15 @@ class LateRequestTest : public ClusterTest {
     return Call(kDeleteVolume, request).status();
   }
 
+  Status TryOpenWriter() {
+    proto::OpenVolumeRequest request;
+    request.set_name("v");
+    request.set_as_writer(true);
+    std::ignore = Call(kListVolumes, {});  // Finds the leader.
+    return simulation_.RunUntilDone(administrator_->controllers.CallOnce(kOpenVolume, request, 1s))
+        .status();
+  }
+
   void ChangeLeader() {
     GetLeader().machine->CrashProcesses();
     ASSERT_TRUE(WaitUntilHealthy());
@@ -193,6 +203,46 @@ TEST_F(LateRequestTest, CopyOfAKilledDeletionFollowsNoWritersOpen) {
   EXPECT_TRUE(EachChunkContains("new"));
 }
 
+// K953. The deletion has passed the check of its ticket, and waits for an earlier command.
+TEST_F(LateRequestTest, WaitingDeletionFollowsNoWritersOpen) {
+  for (TestNode& node : nodes_) node.process->Pause();
+  proto::ResizeVolumeRequest resize;
+  resize.set_name("v");
+  resize.set_size_bytes(2 * kChunkBytes);
+  *resize.mutable_ticket() = GetTicket(1);
+  proto::DeleteVolumeRequest deletion;
+  deletion.set_name("v");
+  deletion.set_force(true);
+  *deletion.mutable_ticket() = GetTicket(2);
+  const auto earlier_call = administrator_->controllers.CallOnce(kResizeVolume, resize, 20s);
+  simulation_.RunFor(20ms);
+  auto killed_call = administrator_->controllers.CallOnce(kDeleteVolume, deletion, 20s);
+  simulation_.RunFor(20ms);
+  ASSERT_TRUE(TryOpenWriter().ok());
+  ASSERT_TRUE(earlier_call.IsRunning() && killed_call.IsRunning());
+  for (TestNode& node : nodes_) node.process->Resume();
+  EXPECT_EQ(simulation_.RunUntilDone(killed_call).status().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(Call(kListVolumes, {})->volumes_size(), 1);
+}
+
+// K953. A writer opens the volume between the ticket and the request of each attempt.
+TEST_F(LateRequestTest, FrequentOpensOvertakeOnlyOneAttempt) {
+  proto::LimitVolumeRequest limit;
+  limit.set_name("v");
+  const proto::ChangeTicket first_ticket = GetTicket(1);
+  ASSERT_TRUE(TryOpenWriter().ok());
+  EXPECT_EQ(SendCopy(kLimitVolume, limit, first_ticket).code(), StatusCode::kUnavailable);
+  const proto::ChangeTicket second_ticket = GetTicket(1);
+  EXPECT_EQ(TryOpenWriter().code(), StatusCode::kUnavailable);
+  EXPECT_TRUE(SendCopy(kLimitVolume, limit, second_ticket).ok());
+
+  const proto::ChangeTicket killed_ticket = GetTicket(2);
+  EXPECT_TRUE(TryOpenWriter().ok());
+  EXPECT_EQ(SendCopy(kLimitVolume, limit, killed_ticket).code(), StatusCode::kUnavailable);
+  simulation_.RunFor(2s);
+  EXPECT_TRUE(TryOpenWriter().ok());
+}
+
 // K953
 TEST_F(LateRequestTest, RunningRemovalFollowsNoLaterCancellation) {
   TestNode& node = GetNode("node3");
@@ -250,6 +300,35 @@ TEST_F(LateRequestTest, RepetitionAtTheNextLeaderRevivesNothing) {
   ChangeLeader();
   EXPECT_EQ(Call(kCreateSnapshot, snapshot).status().code(), StatusCode::kNotFound);
   EXPECT_EQ(Call(kCreateVolume, volume).status().code(), StatusCode::kNotFound);
+}
+
+// K896, which tests/simulation/open_bugs.txt runs as an expected failure.
+TEST_F(LateRequestTest, DISABLED_RepetitionAtTheNextLeaderUndoesNoLaterCommand) {
+  proto::LimitVolumeRequest first;
+  first.set_name("v");
+  first.set_iops_limit(100);
+  proto::LimitVolumeRequest second = first;
+  second.set_iops_limit(200);
+  ASSERT_TRUE(SendCopy(kLimitVolume, first, GetTicket(1)).ok());  // Its answer is lost.
+  ASSERT_TRUE(Call(kLimitVolume, second).ok());
+  ChangeLeader();
+  ASSERT_TRUE(SendCopy(kLimitVolume, first, GetTicket(1)).ok());
+  EXPECT_EQ(DescribeVolume().volume().iops_limit(), 200) << "the command was executed again";
+}
+
+// K896, likewise. A command of release 0.3.0 has no ticket.
+TEST_F(LateRequestTest, DISABLED_CopyWithoutATicketFollowsNoRefusal) {
+  proto::LimitVolumeRequest request;
+  request.set_name("later");
+  request.set_iops_limit(100);
+  const auto send_copy = [&] {
+    GetClusterStatus();  // Finds the leader.
+    return simulation_.RunUntilDone(administrator_->controllers.CallOnce(kLimitVolume, request, 1s))
+        .status();
+  };
+  ASSERT_EQ(send_copy().code(), StatusCode::kNotFound);
+  ASSERT_TRUE(CreateVolume("later", 1).ok());
+  EXPECT_FALSE(send_copy().ok()) << "the refused command took effect";
 }
 
 TEST_F(LateRequestTest, RequestReachesNoLaterVolumeOfItsName) {

@@ -95,6 +95,48 @@ TEST_F(RestoreTest, RevocationOnOnlyTheLastChunkserverToStartIsKept) {
   EXPECT_THAT(Call(kListRevokedCredentials, {})->credential_ids(), testing::ElementsAre(77));
 }
 
+// `etcdctl snapshot restore` loses a revocation, and every controller restarts.
+class RevocationRollbackTest : public RestoreTest {
+ protected:
+  void RevokeAndRollBack() {
+    const RevisionStore contents = etcds_.back().GetContents();
+    proto::RevokeCredentialRequest request;
+    request.set_credential_id(77);
+    ASSERT_TRUE(Call(kRevokeCredential, request).ok());
+    simulation_.RunFor(3s);
+    for (TestController& controller : controllers_) controller.machine->CrashProcesses();
+    for (TestNode& node : nodes_) node.machine->LosePower();
+    etcds_.back().ReplaceContents(contents);
+    StartControllers();
+  }
+};
+
+TEST_F(RevocationRollbackTest, ChunkserversSupplyItAfterTheRestore) {
+  StartWithVolume(3, 3);
+  proto::RestoreRequest backup = BackUp();
+  RevokeAndRollBack();
+  for (TestNode& node : nodes_) StartNode(node);
+  ASSERT_TRUE(
+      WaitUntil([&] { return GetStatusText().find("metadata restore") != std::string::npos; }));
+  backup.set_overwrite(true);
+  ASSERT_TRUE(Restore(backup).ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+  EXPECT_THAT(Call(kListRevokedCredentials, {})->credential_ids(), testing::ElementsAre(77));
+}
+
+// K36, which tests/simulation/open_bugs.txt runs as an expected failure.
+TEST_F(RevocationRollbackTest, DISABLED_MinorityOfLateChunkserversSuppliesIt) {
+  StartWithVolume(5, 5);
+  for (const size_t index : {0, 1, 2}) nodes_[index].machine->LosePower();
+  RevokeAndRollBack();
+  for (TestNode& node : nodes_) {
+    StartNode(node);
+    simulation_.RunFor(10s);
+  }
+  EXPECT_THAT(Call(kListRevokedCredentials, {})->credential_ids(), testing::ElementsAre(77))
+      << "the revocation was forgotten";
+}
+
 // Chunkserver credentials report a revocation that the metadata lacks.
 class ReportedRevocationTest : public RestoreTest {
  protected:
