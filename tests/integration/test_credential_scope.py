@@ -1,5 +1,6 @@
 """A credential reaches only its own cluster, and a revoked one does not reach etcd."""
 
+import fcntl
 import shutil
 import signal
 import subprocess
@@ -56,6 +57,24 @@ def test_other_directory_of_the_same_authority_is_not_trusted(shared_cluster, di
     shutil.copy(own / "directory-id", other)
     get_report("credentials", "rotate", "--dir", other, other / "administrator")
     get_report(*command)
+
+
+def test_revocation_keeps_the_ids_of_a_concurrent_one(shared_cluster, directory):
+    """K1085. The test is the other command, which holds the lock while it replaces the list."""
+    own = shutil.copytree(shared_cluster.directory / "credentials", directory / "own")
+    other = shutil.copytree(own, directory / "other")
+    shared_cluster.run("credentials", "revoke", "--dir", other, "--id", "0000000000001085")
+    with open(own / "revocations.lock", "w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        process = subprocess.Popen([CLEAT, "credentials", "revoke", "--dir", own,
+                                    "--id", "0000000000002085"])
+        with pytest.raises(subprocess.TimeoutExpired):
+            process.wait(2)
+        shutil.copy(other / "etcd-revoked.crl", own)
+    assert process.wait(60) == 0
+    text = run_program("openssl", "crl", "-inform", "DER", "-in", own / "etcd-revoked.crl",
+                       "-noout", "-text").stdout
+    assert "Serial Number: 1085" in text and "Serial Number: 2085" in text
 
 
 def test_bundle_of_another_cluster_is_refused(shared_cluster, volume_name, directory):

@@ -7,7 +7,9 @@
 #include "base/files.h"
 #include "base/parse.h"
 #include "cli/admin_session.h"
+#include "cli/file_lock.h"
 #include "io/tls/authority_trust.h"
+#include "rpc/revocation_list.h"
 
 namespace cleat {
 namespace {
@@ -15,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kMaxRevocationListBytes = 16 * kMiB;
+constexpr Duration kRevocationLockTimeout = 60s;
 constexpr std::string_view kDirectoryIdName = "directory-id";
 constexpr uint64_t kMaxDirectoryIdBytes = 64;
 
@@ -66,14 +69,24 @@ Result<uint64_t> CredentialDirectory::ReadId() const {
   return id.ok() ? id : id.status().WithContext(path.string());
 }
 
-Status CredentialDirectory::RewriteEtcdRevocationList() const {
-  CLEAT_ASSIGN_OR_RETURN(const std::vector<uint64_t> credential_ids, ReadRevokedIds());
-  return WriteEtcdRevocationList(credential_ids);
+Result<UniqueFd> CredentialDirectory::LockEtcdRevocationList() const {
+  return LockFile(path_ / "revocations.lock", kRevocationLockTimeout);
 }
 
-Status CredentialDirectory::WriteEtcdRevocationList(
-    std::span<const uint64_t> credential_ids) const {
+Status CredentialDirectory::RewriteEtcdRevocationList() const {
+  CLEAT_ASSIGN_OR_RETURN(const UniqueFd lock, LockEtcdRevocationList());
+  CLEAT_ASSIGN_OR_RETURN(const std::vector<uint64_t> credential_ids, ReadRevokedIds());
   return WriteRevocationList(GetAuthority(kEtcdFiles), credential_ids, GetEtcdRevocationList());
+}
+
+Status CredentialDirectory::AddRevokedIds(std::span<const uint64_t> credential_ids) const {
+  CLEAT_ASSIGN_OR_RETURN(const UniqueFd lock, LockEtcdRevocationList());
+  RevocationList merged;
+  if (const auto recorded = ReadRevokedIds(); recorded.ok()) {
+    for (const uint64_t id : *recorded) merged.Add(id);
+  }
+  for (const uint64_t id : credential_ids) merged.Add(id);
+  return WriteRevocationList(GetAuthority(kEtcdFiles), merged.GetIds(), GetEtcdRevocationList());
 }
 
 Result<std::vector<uint64_t>> CredentialDirectory::ReadRevokedIds() const {

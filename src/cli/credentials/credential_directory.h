@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "io/tls/credentials.h"
+#include "io/unique_fd.h"
 
 namespace cleat {
 
@@ -38,7 +39,8 @@ class CredentialDirectory {
   Status LinkAuthority(const AuthorityFiles& existing) const;
   // Also gives a new directory its ID.
   Status CreateMissingAuthorities() const;
-  Status WriteEtcdRevocationList(std::span<const uint64_t> credential_ids) const;
+  // Adds to etcd's list, and replaces one that is damaged. Other processes may do so concurrently.
+  Status AddRevokedIds(std::span<const uint64_t> credential_ids) const;
   // Returns the IDs in that list, or none if it does not exist.
   Result<std::vector<uint64_t>> ReadRevokedIds() const;
   // Fails unless this directory's authority for `files` has signed `credential`.
@@ -55,6 +57,8 @@ class CredentialDirectory {
  private:
   // Returns zero for a directory of release 0.3.0.
   Result<uint64_t> ReadId() const;
+  // Hold it from the read of etcd's list until its replacement.
+  Result<UniqueFd> LockEtcdRevocationList() const;
   // Creates a missing list, and converts one that release 0.2.0 stored.
   Status RewriteEtcdRevocationList() const;
   AuthorityFiles GetAuthority(const BundleFiles& files) const;

@@ -292,13 +292,9 @@ Result<fs::path> UpdateEtcdRevocationList(const GlobalOptions& global,
                                           const CredentialOptions& options) {
   CLEAT_ASSIGN_OR_RETURN(const CredentialDirectory directory, FindDirectory(global, options));
   CLEAT_ASSIGN_OR_RETURN(const auto list, CallController(global, kListRevokedCredentials, {}));
-  // Just after a restore, the cluster's list may lack some. A damaged file is replaced.
-  RevocationList merged;
-  if (const auto recorded = directory.ReadRevokedIds(); recorded.ok()) {
-    for (const uint64_t id : *recorded) merged.Add(id);
-  }
-  for (const uint64_t id : list.credential_ids()) merged.Add(id);
-  CLEAT_RETURN_IF_ERROR(directory.WriteEtcdRevocationList(merged.GetIds()));
+  // Just after a restore, the cluster's list may lack some of the file's.
+  const std::vector<uint64_t> ids(list.credential_ids().begin(), list.credential_ids().end());
+  CLEAT_RETURN_IF_ERROR(directory.AddRevokedIds(ids));
   return directory.GetEtcdRevocationList();
 }
 
