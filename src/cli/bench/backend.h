@@ -28,6 +28,7 @@ class Backend {
   struct OpenedVolume {
     Handle handle = 0;
     uint64_t size_bytes = 0;
+    OpenCondition next_condition;  // From OpenWriter: holds until another writer opens the volume.
   };
   struct Completion {
     void* user_data = nullptr;
@@ -58,8 +59,9 @@ using BackendFactory = std::function<Result<std::unique_ptr<Backend>>()>;
 
 // What the C API does not offer. Null in a program that links to the shared library.
 struct InternalCalls {
+  // Updates the condition to OpenedVolume::next_condition.
   Result<cleat_volume*> (*open_writer)(cleat_client&, const std::string& name, Duration timeout,
-                                       OpenCondition) = nullptr;
+                                       OpenCondition&) = nullptr;
   Result<bool> (*has_allocated_blocks)(cleat_client&, const std::string& name,
                                        Duration timeout) = nullptr;
 };

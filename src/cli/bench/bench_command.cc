@@ -49,9 +49,10 @@ Result<OpenCondition> FetchOpenCondition(const GlobalOptions& global,
 }
 
 Result<cleat_volume*> OpenWriterConditionally(cleat_client& client, const std::string& name,
-                                              Duration timeout, OpenCondition condition) {
+                                              Duration timeout, OpenCondition& condition) {
   CLEAT_ASSIGN_OR_RETURN(auto volume, GetClientThread(client).OpenVolume(name, AccessMode::kWriter,
                                                                          timeout, condition));
+  condition = {volume->GetId(), volume->GetWriterEpoch()};
   return MakeVolumeHandle(client, std::move(volume), timeout);
 }
 

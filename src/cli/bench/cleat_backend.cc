@@ -45,7 +45,9 @@ class CleatBackend final : public Backend {
     CLEAT_ASSIGN_OR_RETURN(cleat_client * client, GetClient(0));
     CLEAT_ASSIGN_OR_RETURN(cleat_volume * volume,
                            calls_.open_writer(*client, name, timeout_, condition));
-    return AddVolume(volume);
+    CLEAT_ASSIGN_OR_RETURN(OpenedVolume opened, AddVolume(volume));
+    opened.next_condition = condition;
+    return opened;
   }
 
   Result<bool> HasAllocatedBlocks(const std::string& name) override {

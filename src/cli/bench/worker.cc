@@ -15,9 +15,14 @@ namespace {
 constexpr uint64_t kTransferBytes = kMiB;
 constexpr size_t kTransferDepth = 16;
 
-std::string MakeMarker() {
+constexpr std::string_view kMarkerPrefix = "cleat bench scratch volume, format ";
+
+// It names the benchmark's own open, so it matches no longer once another writer has opened.
+std::string MakeMarker(const OpenCondition& condition) {
+  const std::string line = fmt::format("{}2, volume ID {}, writer epoch {}\n", kMarkerPrefix,
+                                       condition.volume_id, condition.writer_epoch.value_or(0));
   std::string marker;
-  while (marker.size() < kMarkerRange.length) marker += "cleat bench scratch volume, format 1\n";
+  while (marker.size() < kMarkerRange.length) marker += line;
   marker.resize(kMarkerRange.length);
   return marker;
 }
@@ -86,7 +91,12 @@ Result<bool> Worker::HasForeignData(TestedVolume& volume, Backend::Handle handle
 Status Worker::CheckVolumeIsUnused(TestedVolume& volume, Backend::Handle handle) {
   std::string header(kMarkerRange.length, '\0');
   CLEAT_RETURN_IF_ERROR(TransferMarker(handle, Operation::kRead, header));
-  if (header == MakeMarker()) return {};
+  if (header == MakeMarker(volume.open_condition)) return {};
+  if (header.starts_with(kMarkerPrefix)) {
+    return {StatusCode::kConflict,
+            "another program may have written to it since `cleat bench` last ran; use a new "
+            "volume, or pass --overwrite to destroy the data and fence the volume's writer"};
+  }
   bool has_data = FindPatternMismatch(kZeroKey, 0, header) != header.size();
   if (!has_data) {
     CLEAT_ASSIGN_OR_RETURN(has_data, HasForeignData(volume, handle));
@@ -125,16 +135,12 @@ Status Worker::OpenVolume(TestedVolume& volume) {
   CLEAT_ASSIGN_OR_RETURN(Backend::OpenedVolume opened,
                          backend_->OpenWriter(volume.name, volume.open_condition));
   volume.writer = opened.handle;
-  // A writer that was already open may have replaced the marker since the inspection.
-  if (volume.open_condition.writer_epoch.value_or(0) != 0) {
-    CLEAT_RETURN_IF_ERROR(CheckVolumeIsUnused(volume, volume.writer));
-  }
+  std::string marker = MakeMarker(opened.next_condition);
   // Each reader has its own client, as a read-only database node has.
   for (size_t index = 1; index <= options_->workload.reader_count; ++index) {
     CLEAT_ASSIGN_OR_RETURN(opened, backend_->Open(volume.name, index, /*is_writer=*/false));
     volume.readers.push_back(opened.handle);
   }
-  std::string marker = MakeMarker();
   return TransferMarker(volume.writer, Operation::kWrite, marker);
 }
 

@@ -89,10 +89,27 @@ def test_delayed_bench_overwrites_data_of_open_writer():
     if IS_CONTROL:
         proxy.fail_link()
     bench = cluster.spawn_process(CLEAT, "--config", config, *BENCH_ARGUMENTS)
-    assert poll_until(lambda: proxy.has_failed)
+    assert poll_until(lambda: proxy.has_failed or bench.poll() is not None)
     writer.write_checked(0, make_page("ledger"))
     proxy.is_forwarding = True
     exit_status = bench.wait(60)
     label = describe_page(Volume().read_range(0, PAGE_SIZE)[1])
     check_outcome(label == "'ledger'", f"""expected `bench` without --overwrite to keep 'ledger'; it
                   exited with {exit_status}, and the volume has {label}""")
+
+
+def test_bench_overwrites_open_writer_beyond_marker():
+    """K1081: a volume is benchmarked. A program then opens it, and writes beyond its first 128 KiB.
+    `bench` runs again, without --overwrite. Control: no first benchmark."""
+    cluster = start_cluster("--controllers", "1")
+    cluster.create_volume()
+    if not IS_CONTROL:
+        cluster.run(*BENCH_ARGUMENTS)
+    writer = Volume(is_writer=True)
+    data = make_page("ledger") * 512
+    writer.write_checked(MIB, data)
+    exit_status = cluster.run(*BENCH_ARGUMENTS, check=False).returncode
+    is_kept = Volume().read_range(MIB, len(data))[1] == data
+    status = writer.write_range(2 * MIB, make_page("next"))
+    check_outcome(is_kept and status == "ok", f"""expected a refusal; bench exited with
+                  {exit_status}, is_kept={is_kept}, and the writer got {status}""")
