@@ -74,6 +74,8 @@ Task<> ChangeLedger::ServeAttempt(proto::ChangeTicket ticket, std::string subjec
       command.waiters.erase(command.waiters.begin());
     }
     command.waiters.push_back(std::move(responder));
+    command.start_deadline =
+        std::max(command.start_deadline, GetDeadline(ticket).value_or(Instant::min()));
     co_return;
   }
   if (const Status status = CheckTicket(account, ticket, subject); !status.ok()) {
@@ -93,11 +95,18 @@ Task<> ChangeLedger::ServeAttempt(proto::ChangeTicket ticket, std::string subjec
   }
   account.latest_issue_time = std::max(account.latest_issue_time, issue_time);
   Command& command = account.commands[token];
+  command.start_deadline = *GetDeadline(ticket);
   command.waiters.push_back(std::move(responder));
 
   Semaphore::Permit lock = co_await LockSubject(subject);
-  // After the wait, because a writer's open takes no lock.
-  const Status order = is_administrator ? CheckUnticketedChanges(subject, issue_time) : Status();
+  // During the wait, the caller may have given up, or a writer's open may have passed.
+  Status order;
+  if (context_.Now() >= command.start_deadline) {
+    order = {StatusCode::kUnavailable,
+             "an earlier command delayed the request beyond its deadline"};
+  } else if (is_administrator) {
+    order = CheckUnticketedChanges(subject, issue_time);
+  }
   Outcome outcome{[order](const Responder& waiter) { waiter.SendStatus(order); }};
   if (order.ok()) outcome = co_await execute(std::move(lock));
   for (const Responder& waiter : std::exchange(command.waiters, {})) outcome.reply(waiter);
@@ -109,15 +118,21 @@ Task<> ChangeLedger::ServeAttempt(proto::ChangeTicket ticket, std::string subjec
   }
 }
 
-Status ChangeLedger::CheckTicket(Account& account, const proto::ChangeTicket& ticket,
-                                 const std::string& subject) const {
+std::optional<Instant> ChangeLedger::GetDeadline(const proto::ChangeTicket& ticket) const {
   if (ticket.term() != context_.term ||
       std::cmp_greater(ticket.issue_time_ns(), last_issue_time_.count())) {
-    return {StatusCode::kUnavailable, "the request was meant for another leader"};
+    return std::nullopt;
   }
-  const Duration issue_time(ticket.issue_time_ns());
   const Duration timeout(std::min<uint64_t>(ticket.timeout_ns(), kMaxTicketTimeout / 1ns));
-  if (GetTermAge() >= issue_time + timeout) {
+  return context_.elected_at + Duration(ticket.issue_time_ns()) + timeout;
+}
+
+Status ChangeLedger::CheckTicket(Account& account, const proto::ChangeTicket& ticket,
+                                 const std::string& subject) const {
+  const std::optional<Instant> deadline = GetDeadline(ticket);
+  if (!deadline) return {StatusCode::kUnavailable, "the request was meant for another leader"};
+  const Duration issue_time(ticket.issue_time_ns());
+  if (context_.Now() >= *deadline) {
     return {StatusCode::kUnavailable, "the request arrived after its deadline"};
   }
   const auto latest = account.latest_issue_times.find(subject);

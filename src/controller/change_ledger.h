@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -47,6 +48,7 @@ class ChangeLedger {
     std::vector<Responder> waiters;
     Reply reply;  // Null while it runs.
     Instant expiry = Instant::max();
+    Instant start_deadline = Instant::min();  // The latest deadline of its attempts.
   };
 
   // A per-volume credential has its own, so that it can neither supersede nor displace others.
@@ -65,6 +67,8 @@ class ChangeLedger {
 
   Status CheckTicket(Account& account, const proto::ChangeTicket& ticket,
                      const std::string& subject) const;
+  // Returns when the caller abandons the attempt, or nothing for a ticket of another leader.
+  std::optional<Instant> GetDeadline(const proto::ChangeTicket& ticket) const;
   // Fails if RecordChange was called for `subject` after `issue_time`.
   Status CheckUnticketedChanges(const std::string& subject, Duration issue_time);
   // Returns the time by which a running caller has repeated the attempt of `issue_time`.

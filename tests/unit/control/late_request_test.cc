@@ -3,6 +3,7 @@
 #include "controller/change_ledger.h"
 #include "rpc/routing_methods.h"
 #include "rpc/snapshot_methods.h"
+#include "rpc/volume_limits.h"
 #include "unit/control/test_cluster.h"
 
 namespace cleat {
@@ -223,6 +224,36 @@ TEST_F(LateRequestTest, WaitingDeletionFollowsNoWritersOpen) {
   for (TestNode& node : nodes_) node.process->Resume();
   EXPECT_EQ(simulation_.RunUntilDone(killed_call).status().code(), StatusCode::kUnavailable);
   EXPECT_EQ(Call(kListVolumes, {})->volumes_size(), 1);
+}
+
+// K1080. Only the second caller repeats its attempt while both wait for an earlier command.
+TEST_F(LateRequestTest, WaitingCommandStartsOnlyBeforeTheDeadlineOfAnAttempt) {
+  for (TestNode& node : nodes_) node.process->Pause();
+  proto::ResizeVolumeRequest resize;
+  resize.set_name("v");
+  resize.set_size_bytes(2 * kChunkBytes);
+  *resize.mutable_ticket() = GetTicket(1);
+  const auto earlier_call = administrator_->controllers.CallOnce(kResizeVolume, resize, 20s);
+  const auto start_attempt = [this](proto::LimitVolumeRequest request, uint64_t token,
+                                    Duration timeout) {
+    simulation_.RunFor(20ms);
+    request.set_name("v");
+    *request.mutable_ticket() = GetTicket(token, timeout);
+    return administrator_->controllers.CallOnce(kLimitVolume, request, 20s);
+  };
+  proto::LimitVolumeRequest iops_limit;
+  iops_limit.set_iops_limit(100);
+  proto::LimitVolumeRequest bandwidth_limit;
+  bandwidth_limit.set_bandwidth_limit(kGiB);
+  const auto abandoned_call = start_attempt(iops_limit, 2, 100ms);
+  const auto first_attempt = start_attempt(bandwidth_limit, 3, 100ms);
+  auto second_attempt = start_attempt(bandwidth_limit, 3, 20s);
+  simulation_.RunFor(200ms);
+  ASSERT_TRUE(earlier_call.IsRunning());
+  for (TestNode& node : nodes_) node.process->Resume();
+  const Result<proto::VolumeSummary> volume = simulation_.RunUntilDone(second_attempt);
+  ASSERT_TRUE(volume.ok()) << volume.status().message();
+  EXPECT_EQ(DecodeLimits(*volume), (VolumeLimits{0, kGiB}));
 }
 
 // K953. A writer opens the volume between the ticket and the request of each attempt.
