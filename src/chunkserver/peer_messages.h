@@ -119,10 +119,10 @@ struct StatusMessage {
   uint32_t sync_step_count = 0;    // Changes while catch-up makes progress.
   uint8_t is_copying : 1 = 0;
   uint8_t is_partial : 7 = 0;
-  uint8_t is_unconfirmed : 1 = 0;  // See LogTrust. Zero in release 0.3.0.
-  uint8_t can_vote : 7 = 0;        // See ChunkAssignment::can_vote.
-  uint8_t is_low_on_space = 0;
-  uint8_t has_damaged_blocks : 1 = 0;    // kListDamage would return some.
+  uint8_t is_unconfirmed : 1 = 0;      // See LogTrust. Zero in release 0.3.0.
+  uint8_t can_vote : 7 = 0;            // See ChunkAssignment::can_vote.
+  uint8_t is_low_on_space = 0;         // A SpaceShortage. Release 0.3.0 sends at most kLowOnSpace.
+  uint8_t has_damaged_blocks : 1 = 0;  // kListDamage would return some.
   uint8_t is_blocked_by_damage : 7 = 0;  // See ImageCopier::IsBlockedByDamage.
 };
 

@@ -91,6 +91,7 @@ class LocalStore final : public Store {
   }
   bool IsLowOnSpace() const override { return admission_.IsLowOnSpace(); }
   bool IsOutOfSpace() const override { return admission_.IsOutOfSpace(); }
+  SpaceShortage GetSpaceShortage() const override { return admission_.GetSpaceShortage(); }
   StoreStats GetStats() const override;
   void RecordSchedulingDelay(Duration delay) override {
     disk_scheduler_.RecordSchedulingDelay(delay);

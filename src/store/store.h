@@ -8,6 +8,7 @@
 #include "base/tuning.h"
 #include "io/disk.h"
 #include "io/runtime.h"
+#include "store/space_shortage.h"
 #include "store/stored_replica.h"
 
 namespace cleat {
@@ -118,6 +119,7 @@ class Store {
   // Whether a checkpoint has lacked space there too. Another payload could then stay in the log for
   // good.
   virtual bool IsOutOfSpace() const = 0;
+  virtual SpaceShortage GetSpaceShortage() const = 0;
   virtual StoreStats GetStats() const = 0;
   // See DiskScheduler::RecordSchedulingDelay.
   virtual void RecordSchedulingDelay(Duration delay) = 0;

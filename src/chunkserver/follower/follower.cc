@@ -42,7 +42,7 @@ StatusMessage BuildStatus(const Replica& replica, Epoch epoch) {
           .is_partial = replica.GetState().IsPartial(),
           .is_unconfirmed = MayBeRolledBack(replica.GetLogTrust()),
           .can_vote = replica.CanVote(),
-          .is_low_on_space = context.store.IsLowOnSpace(),
+          .is_low_on_space = static_cast<uint8_t>(context.store.GetSpaceShortage()),
           .has_damaged_blocks = replica.HasDamagedImage()};
 }
 

@@ -111,6 +111,17 @@ bool ReplicaGroup::HasSpace(Instant now) const {
   return low_count == 0 || kReplicaCount - low_count - absent_count >= kQuorumSize;
 }
 
+bool ReplicaGroup::HasLogSpaceFor(const RecordHeader& header, Instant now) const {
+  const auto admits = [&](const Link& voter) {
+    return AdmitsRecord(SpaceShortage{voter->GetStatus().is_low_on_space}, header);
+  };
+  return AdmitsRecord(replica_.GetContext().store.GetSpaceShortage(), header) &&
+         (std::ranges::all_of(GetVoters(), admits) ||
+          std::ranges::any_of(GetVoters(), [&](const Link& voter) {
+            return admits(voter) && voter->IsResponsive(now);
+          }));
+}
+
 FollowerLink* ReplicaGroup::FindOnlyVoterWithSpace() const {
   const bool is_first_low = links_[0]->GetStatus().is_low_on_space != 0;
   if (is_first_low == (links_[1]->GetStatus().is_low_on_space != 0)) return nullptr;

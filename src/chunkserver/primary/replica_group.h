@@ -43,6 +43,8 @@ class ReplicaGroup {
   bool IsReplicatedThrough(Seq seq) const;
   // Whether a quorum, counting this replica, has disk space for more writes.
   bool HasSpace(Instant now) const;
+  // Whether no SpaceShortage keeps a quorum, counting this replica, from logging `header`.
+  bool HasLogSpaceFor(const RecordHeader& header, Instant now) const;
   // Returns null unless exactly one voter is low on space.
   FollowerLink* FindOnlyVoterWithSpace() const;
   // C6. If that voter fails, no epoch starts until the full one has logged its outstanding

@@ -264,6 +264,10 @@ Status ServingPrimary::CheckAdmission(Record& record) {
   if (header.type == RecordType::kWrite && !record.may_use_reserve) {
     CLEAT_RETURN_IF_ERROR(CheckSpace(header.chunk));
     CLEAT_RETURN_IF_ERROR(group_.CheckOutstandingBytes(header.GetPayloadBytes(), now));
+  } else if (!record.may_use_reserve && !group_.HasLogSpaceFor(header, now)) {
+    return {StatusCode::kNoSpace,
+            "the disks and the logs that hold chunk {} are full; delete a snapshot or a volume",
+            header.chunk};
   }
   if (CLEAT_MUTATION("schedule_waits_for_slowest") && group_.GetRetainedSeq() + 64 < GetLastSeq()) {
     return Status(StatusCode::kUnavailable);

@@ -113,6 +113,19 @@ bool AdmissionControl::HasReserveFor(uint64_t payload_bytes) const {
          limits.record_limit_bytes;
 }
 
+SpaceShortage AdmissionControl::GetSpaceShortage() const {
+  if (!IsLowOnSpace()) return SpaceShortage::kNone;
+  const LogLimits& limits = log_.GetLimits();
+  // Of the 24/256 that records without a payload may use, catch-up can take 16/256 for payloads.
+  const auto exceeds = [&](uint64_t numerator) {
+    return IsOutOfSpace() && log_.GetLiveBytes() > limits.admission_limit_bytes +
+                                                       numerator * (limits.capacity_bytes / 256);
+  };
+  if (exceeds(23)) return SpaceShortage::kRefusesFences;
+  if (exceeds(22)) return SpaceShortage::kRefusesDiscards;
+  return exceeds(20) ? SpaceShortage::kRefusesSmallDiscards : SpaceShortage::kLowOnSpace;
+}
+
 bool AdmissionControl::IsLowOnSpace() const {
   const Instant now = images_.clock.Now();
   const uint64_t capacity_bytes = log_.GetLimits().capacity_bytes;

@@ -25,6 +25,7 @@ class AdmissionControl {
   bool HasReserveFor(uint64_t payload_bytes) const;
   bool IsLowOnSpace() const;
   bool IsOutOfSpace() const { return scheduler_.LacksSpace() && IsLowOnSpace(); }
+  SpaceShortage GetSpaceShortage() const;
   uint64_t GetLowSpaceBytes() const { return low_space_bytes_; }
 
  private:

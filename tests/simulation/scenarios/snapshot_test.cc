@@ -368,5 +368,45 @@ TEST_F(ImportGuardTest, GuardSurvivesAForcedRecovery) {
   EXPECT_EQ(OpenRoutes().code(), StatusCode::kConflict);
 }
 
+// K1062. The parameter selects whether the primary's disk is full too.
+class DiscardFloodTest : public ScenarioTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(DiscardFloodTest, LeavesLogSpaceForALargeDiscardAnOpenAndADeletion) {
+  constexpr size_t kCellCount = 1024;
+  constexpr size_t kSnapshotCellCount = 512;
+  StartCluster({.store = {.log_bytes = kMiB}}, kCellCount, 16 * kKiB);
+  volume->may_run_out_of_space = true;
+  SnapshotWorkload snapshots(*cluster, *volume);
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  for (size_t cell = 0; cell < kSnapshotCellCount; cell += 8) {
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({cell, cell + 8}))));
+  }
+  const SnapshotId id = *cluster->RunTask(snapshots.CreateSnapshot());
+  simulation.RunFor(5s);
+  const std::vector<Node*> full_nodes = GetParam() ? FindMembers() : FindBackups();
+  for (Node* node : full_nodes) {
+    SimulatedDrive& drive = node->machine.GetDrive();
+    drive.GetOptions().capacity_bytes = drive.GetUsedBytes();
+  }
+  Status status;
+  for (size_t count = 0; status.ok(); ++count) {
+    ASSERT_LT(count, 20'000);
+    const size_t cell = count % kSnapshotCellCount;
+    status = cluster->RunTask(writer.Discard({cell, cell + 1}));
+  }
+  EXPECT_EQ(status.code(), StatusCode::kNoSpace);
+  RecordedClient& next_writer = OpenClient(AccessMode::kWriter);
+  EXPECT_TRUE(IsOk(cluster->RunTask(next_writer.Discard({0, kSnapshotCellCount}))));
+  ASSERT_TRUE(IsOk(cluster->RunTask(snapshots.DeleteSnapshot(id))));
+  simulation.RunFor(30s);
+  for (Node* node : full_nodes) {
+    SimulatedDrive& drive = node->machine.GetDrive();
+    EXPECT_GT(drive.GetOptions().capacity_bytes - drive.GetUsedBytes(), 7 * kMiB);
+  }
+  EXPECT_TRUE(IsOk(cluster->RunTask(next_writer.Write({0, 1}))));
+}
+
+INSTANTIATE_TEST_SUITE_P(FullPrimary, DiscardFloodTest, testing::Bool());
+
 }  // namespace
 }  // namespace cleat

@@ -589,6 +589,18 @@ TEST_F(LayerTest, DigestRewritesBothCopiesOfSummary) {
   EXPECT_TRUE(Read({0, kMiB}) == old_bytes_);
 }
 
+// K1062. Checkpoints of 64 records would each fit the space that the last discard frees.
+TEST_F(LayerTest, DISABLED_PartialDiscardsDelayNoCheckpointOfAFullDisk) {
+  Write(0, old_bytes_);
+  Write(kGiB, new_bytes_.substr(0, kMiB / 2));
+  RunCheckpoint();
+  FillDisk();
+  for (uint64_t offset = 0; offset < kMiB; offset += kBlockBytes) Discard({offset, 1});
+  Discard({kGiB, kMiB});
+  simulation_.RunFor(30s);
+  EXPECT_EQ(replica_->GetState().checkpoint_seq, last_seq_) << "the checkpoint lacks space";
+}
+
 // K1124
 TEST_F(LayerTest, DISABLED_PowerLossKeepsNoOldSlot) {
   Write(0, old_bytes_);
