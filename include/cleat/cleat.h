@@ -3,8 +3,8 @@
  * Threads: every function may be called from any thread, concurrently, except that a handle must
  * not be in use by another call while it is closed or destroyed. Handles do not survive fork().
  * No function is a cancellation point: pthread_cancel takes effect after it has returned.
- * The library installs no signal handler and raises no signal. It ends the process only if memory
- * stays exhausted for 10 s after its reserve is used up (see docs/reference/c-api.md).
+ * The library installs no signal handler and raises no signal. If its memory reserve is used up,
+ * calls wait until memory is freed, even beyond their timeouts (see docs/reference/c-api.md).
  *
  * Ranges: offsets and lengths are in bytes and need no alignment. A request within one chunk is
  * atomic. One that crosses a multiple of CLEAT_CHUNK_BYTES is split there into atomic parts.
