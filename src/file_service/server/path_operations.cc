@@ -65,7 +65,7 @@ Task<Errno> PathOperations::ChangeMode(std::string path, uint32_t mode) {
   if (const Errno error = resolved.CheckExists()) co_return error;
   if (writer_ == nullptr) co_return EROFS;
   if (!user_.IsOwnerOrRoot(GetInode(resolved))) co_return EPERM;
-  if (user_.uid != 0 && user_.gid != GetInode(resolved).attributes.gid) mode &= ~S_ISGID;
+  if (user_.uid != 0 && !user_.IsInGroup(GetInode(resolved).attributes.gid)) mode &= ~S_ISGID;
   co_return co_await FinishChange(resolved.number,
                                   writer_->ChangeAttributes(resolved.number, {.permissions = mode}),
                                   resolved.number);
@@ -97,7 +97,12 @@ Task<Errno> PathOperations::Remove(std::string path, bool is_directory) {
 
 Task<Errno> PathOperations::CreateInode(const ResolvedPath& path, uint32_t mode) const {
   if (const Errno error = CheckChange(path)) return MakeCompletedTask(error);
-  if (user_.uid != 0) mode &= ~S_ISGID;  // The directory may impose another group.
+  const cleatfs::Attributes& parent =
+      mount_.GetMetadata().GetInode(path.entry.directory).attributes;
+  // Such a directory imposes its group.
+  if (user_.uid != 0 && (parent.mode & S_ISGID) != 0 && !user_.IsInGroup(parent.gid)) {
+    mode &= ~S_ISGID;
+  }
   return writer_->Create(path.entry, {mode, user_.uid, user_.gid});
 }
 

@@ -9,6 +9,10 @@ constexpr int kMaxFollowedSymlinks = 40;  // As in Linux.
 
 }  // namespace
 
+bool UserIdentity::IsInGroup(uint32_t group_id) const {
+  return gid == group_id || std::ranges::count(supplementary_gids, group_id) > 0;
+}
+
 bool UserIdentity::MayAccess(const cleatfs::Inode& inode, uint32_t access_mask) const {
   const cleatfs::Attributes& attributes = inode.attributes;
   if (uid == 0) {
@@ -17,7 +21,7 @@ bool UserIdentity::MayAccess(const cleatfs::Inode& inode, uint32_t access_mask) 
   uint32_t permissions = attributes.mode;
   if (uid == attributes.uid) {
     permissions >>= 6;
-  } else if (gid == attributes.gid || std::ranges::count(supplementary_gids, attributes.gid) > 0) {
+  } else if (IsInGroup(attributes.gid)) {
     permissions >>= 3;
   }
   return (permissions & access_mask) == access_mask;

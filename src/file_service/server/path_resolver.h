@@ -17,6 +17,7 @@ struct UserIdentity {
   bool IsOwnerOrRoot(const cleatfs::Inode& inode) const {
     return uid == 0 || uid == inode.attributes.uid;
   }
+  bool IsInGroup(uint32_t group_id) const;
   // `access_mask` is that of access(2).
   bool MayAccess(const cleatfs::Inode& inode, uint32_t access_mask) const;
 };
