@@ -19,6 +19,8 @@ That assumed one writer with 32 MiB. The queue's last reserve, which is meant fo
 | A shorter queue once a disk is nearly full | The replies do not say that, so it changes the protocol |
 | Withdrawing the refused appends | The metadata in memory, later journal entries and the kernel's sizes already include them |
 | Failing the mount, so that the next one can delete | It loses writes that a short lack of space now only delays, and the reserve may already be gone |
+| A part of the reserve for the journal alone | The entry of a deletion still follows those of the refused appends, which wait for their data |
+| Journaling a deletion before those appends | A crash would no longer keep a prefix of the changes. The appends would still wait if the deletion freed too little |
 
 **Tests.** `FileSystemTest.LargeSerialWritesFitTheReserveOfFullDisks` accepts 48 MiB without the fix. The finder's reproduction of K1075 is not in the suite: it hung in 4 of the finder's 18 runs, but in none of 7 later runs without the fix, and none of 13 with it.
 `test_several_mounts_hang_full_cluster` is an expected failure.

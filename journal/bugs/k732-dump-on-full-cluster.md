@@ -10,6 +10,6 @@
 
 **Left.** A dump is still required when seven eighths of the region of 256 MiB are used, and can then exceed a small reserve.
 
-**Cost.** While the cluster is full, the journal grows, and so does the time to mount.
+**Cost.** While the cluster is full, the journal grows, and so does the time to mount. [K1077](k1077-retries-use-up-reserve.md) limits that growth to deletions.
 
 **Test.** `test_metadata_dump_blocks_deletions_on_full_cluster`.

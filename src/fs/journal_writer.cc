@@ -12,6 +12,8 @@ constexpr uint64_t kMaxWriteBytes = 128 * kKiB;
 constexpr uint64_t kDumpSliceBytes = 8 * kKiB;
 constexpr Duration kDumpSlicePause = 20us;
 constexpr uint64_t kDumpEntryBytes = 64 * kKiB;
+// About 400 changes of names. Small, because all volumes of a disk share its reserve.
+constexpr uint64_t kReserveShareBytes = 128 * kKiB;
 
 }  // namespace
 
@@ -25,6 +27,17 @@ bool JournalWriter::HasMetadataSpace(uint64_t record_bytes) const {
   return metadata_.GetDumpBytes() + record_bytes <= GetSuperblock().GetMaxDumpBytes();
 }
 
+bool JournalWriter::MayLackClusterSpace() const {
+  return used_reserve_bytes_ >= kReserveShareBytes && queue_.HasLackedSpace();
+}
+
+Task<bool> JournalWriter::LacksClusterSpace() {
+  if (!MayLackClusterSpace()) co_return false;
+  if (co_await queue_.IsFull({position_.GetVolumeOffset(), sizeof(EntryHeader)})) co_return true;
+  used_reserve_bytes_ = 0;
+  co_return false;
+}
+
 void JournalWriter::ApplyWithoutJournaling(const Transaction& transaction) {
   CLEAT_CHECK(metadata_.ApplyRecords(transaction.GetBytes()).ok());
 }
@@ -33,6 +46,7 @@ ChangeNumber JournalWriter::Commit(const Transaction& transaction) {
   ApplyWithoutJournaling(transaction);
   const std::string records = EncodeRecords(transaction);
   pending_records_ += records;
+  used_reserve_bytes_ = queue_.HasLackedSpace() ? used_reserve_bytes_ + records.size() : 0;
   if (dumper_) dumper_->RecordChanges(records);
   ++last_change_;
   if (!writer_.IsRunning()) writer_ = WritePendingRecords();

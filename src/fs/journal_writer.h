@@ -34,6 +34,10 @@ class JournalWriter {
   bool IsDurable(ChangeNumber change) const { return change <= durable_change_; }
   // Whether the metadata may grow by `record_bytes`.
   bool HasMetadataSpace(uint64_t record_bytes) const;
+  // Whether the journal has used its share of the reserve of full disks, and its chunk is still
+  // full. Callers then commit only changes that free space. False unless MayLackClusterSpace.
+  Task<bool> LacksClusterSpace();
+  bool MayLackClusterSpace() const;
 
   // `transaction` is valid. It becomes durable after the journal dependencies already queued.
   ChangeNumber Commit(const Transaction& transaction);
@@ -77,6 +81,7 @@ class JournalWriter {
   std::string pending_records_;
   ChangeNumber last_change_ = 0;
   ChangeNumber durable_change_ = 0;
+  uint64_t used_reserve_bytes_ = 0;  // Of the records committed since a write has lacked space.
   Condition progressed_;
   std::optional<MetadataDumper> dumper_;
   JournalPosition dump_position_;

@@ -6,6 +6,15 @@ namespace {
 // The next writer deletes the orphans that this one leaves.
 constexpr Duration kLastReaderPollTimeout = 2s;
 
+// A deletion may first need the owner's permissions. Neither kind of change can repeat forever.
+bool HelpsFreeSpace(const Attributes& attributes, const AttributeChanges& changes) {
+  if (changes.size_bytes) return *changes.size_bytes < attributes.size_bytes;
+  if (!changes.permissions) return false;
+  const uint32_t old_bits = attributes.mode & S_IRWXU;
+  const uint32_t new_bits = *changes.permissions & S_IRWXU;
+  return new_bits != old_bits && (new_bits & old_bits) == old_bits;
+}
+
 }  // namespace
 
 Task<Result<std::unique_ptr<Writer>>> Writer::Open(Volume& volume, Clock& clock,
@@ -66,6 +75,56 @@ Task<Status> Writer::CheckNotFenced() {
       (co_await GetVolume().Read({kSuperblockRange.offset, 1}, kNoTimeout)).status();
   if (status.code() == StatusCode::kFenced) queue_.RecordFailure(status);
   co_return status;
+}
+
+template <typename Change>
+Task<Errno> Writer::RunIfJournalHasSpace(Change change) {
+  return journal_.MayLackClusterSpace() ? RunAfterSpaceCheck(std::move(change)) : change();
+}
+
+template <typename Change>
+Task<Errno> Writer::RunAfterSpaceCheck(Change change) {
+  if (!co_await journal_.LacksClusterSpace()) co_return co_await change();
+  inodes_.DeleteInodesKeptForReaders();
+  co_return ENOSPC;
+}
+
+Task<Errno> Writer::Create(EntryName entry, NewInode inode) {
+  return RunIfJournalHasSpace([this, entry = std::move(entry), inode = std::move(inode)] {
+    return directories_.Create(entry, inode);
+  });
+}
+
+Task<Errno> Writer::Link(EntryName entry, InodeNumber number) {
+  return RunIfJournalHasSpace(
+      [this, entry = std::move(entry), number] { return directories_.Link(entry, number); });
+}
+
+Task<Errno> Writer::Rename(EntryName source, EntryName target, bool may_replace) {
+  const Inode* directory = GetMetadata().FindInode(target.directory);
+  const bool has_target = directory != nullptr && directory->FindEntry(target.name) != 0;
+  const auto rename = [this, source = std::move(source), target = std::move(target), may_replace] {
+    return directories_.Rename(source, target, may_replace);
+  };
+  return has_target ? rename() : RunIfJournalHasSpace(rename);
+}
+
+// An overwrite needs the journal too, for its modification time.
+Task<Errno> Writer::Write(InodeNumber number, uint64_t offset, Buffer data, bool is_serial) {
+  return RunIfJournalHasSpace([=, this, data = std::move(data)]() mutable {
+    return files_.Write(number, offset, std::move(data), is_serial);
+  });
+}
+
+Task<Errno> Writer::Allocate(InodeNumber number, ByteRange range, bool keep_size) {
+  return RunIfJournalHasSpace([=, this] { return files_.Allocate(number, range, keep_size); });
+}
+
+Task<Errno> Writer::ChangeAttributes(InodeNumber number, AttributeChanges changes) {
+  const auto change = [=, this] { return files_.ChangeAttributes(number, changes); };
+  const Inode* inode = GetMetadata().FindInode(number);
+  const bool is_exempt = inode == nullptr || HelpsFreeSpace(inode->attributes, changes);
+  return is_exempt ? change() : RunIfJournalHasSpace(change);
 }
 
 Task<Status> Writer::Close() {

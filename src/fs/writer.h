@@ -20,7 +20,7 @@ struct WriterOptions {
 // Metadata changes survive a crash in order: some prefix of them does.
 //
 // The caller checks permissions. After a failed volume write, fencing included, operations fail
-// with EIO.
+// with EIO. While JournalWriter::LacksClusterSpace, changes that free no space fail with ENOSPC.
 class Writer final : public FileSystem {
  public:
   // `volume` is open for writing.
@@ -49,18 +49,12 @@ class Writer final : public FileSystem {
   // Lets readers open files with O_RDWR, also after this writer has ended.
   Task<Status> EndWriteBehind() { return readers_->EndWriteBehind(); }
 
-  Task<Errno> Create(EntryName entry, NewInode inode) {
-    return directories_.Create(std::move(entry), std::move(inode));
-  }
-  Task<Errno> Link(EntryName entry, InodeNumber number) {
-    return directories_.Link(std::move(entry), number);
-  }
+  Task<Errno> Create(EntryName entry, NewInode inode);
+  Task<Errno> Link(EntryName entry, InodeNumber number);
   Task<Errno> Remove(EntryName entry, bool is_directory) {
     return directories_.Remove(std::move(entry), is_directory);
   }
-  Task<Errno> Rename(EntryName source, EntryName target, bool may_replace) {
-    return directories_.Rename(std::move(source), std::move(target), may_replace);
-  }
+  Task<Errno> Rename(EntryName source, EntryName target, bool may_replace);
   // An inode without a name exists while it has references.
   void AddReference(InodeNumber number) { inodes_.AddReference(number); }
   void DropReferences(InodeNumber number, uint64_t count) { inodes_.DropReferences(number, count); }
@@ -68,19 +62,13 @@ class Writer final : public FileSystem {
   // Does not wait for the volume. Fails with ENOSPC while the cluster is full, so that its reserve
   // lasts for the earlier writes and for the journal, which frees space. `data` holds at most
   // kMaxRequestBytes. `is_serial` is as in WriteOptions.
-  Task<Errno> Write(InodeNumber number, uint64_t offset, Buffer data, bool is_serial = true) {
-    return files_.Write(number, offset, std::move(data), is_serial);
-  }
-  Task<Errno> Allocate(InodeNumber number, ByteRange range, bool keep_size) {
-    return files_.Allocate(number, range, keep_size);
-  }
+  Task<Errno> Write(InodeNumber number, uint64_t offset, Buffer data, bool is_serial = true);
+  Task<Errno> Allocate(InodeNumber number, ByteRange range, bool keep_size);
   // Zeroes the range and returns its space to the cluster, and soon to the file system.
   Task<Errno> PunchHole(InodeNumber number, ByteRange range) {
     return files_.PunchHole(number, range);
   }
-  Task<Errno> ChangeAttributes(InodeNumber number, AttributeChanges changes) {
-    return files_.ChangeAttributes(number, changes);
-  }
+  Task<Errno> ChangeAttributes(InodeNumber number, AttributeChanges changes);
   // Journals the modification time that overwrites have changed in memory only.
   void SaveTimes(InodeNumber number) { inodes_.SaveTimes(number); }
 
@@ -107,6 +95,11 @@ class Writer final : public FileSystem {
   void ReadAhead(InodeNumber number, ByteRange file_range) override {
     reads_.ReadAhead(number, GetMetadata().GetInode(number), file_range);
   }
+  // Calls `change`, which frees no space, unless the journal lacks space in the cluster.
+  template <typename Change>
+  Task<Errno> RunIfJournalHasSpace(Change change);
+  template <typename Change>
+  Task<Errno> RunAfterSpaceCheck(Change change);
 
   Clock& clock_;
   DataCache cache_;
