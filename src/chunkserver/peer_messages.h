@@ -145,7 +145,9 @@ struct ConfirmMessage {
 struct SealResponse {
   Epoch started_epoch = 0;
   Seq checkpoint_seq = 0;
-  uint64_t has_damaged_image = 0;  // See Replica::HasDamagedImage.
+  uint32_t has_damaged_image = 0;  // See Replica::HasDamagedImage.
+  // See Replica::CountUnservedEpochs. To release 0.3.0, it is the upper half of the former.
+  uint32_t unserved_epoch_count = 0;
   Epoch stable_epoch = 0;
 };
 

@@ -50,9 +50,15 @@ HistoryFork MakeFork(const MergedLog& log, ReplicaId replica_id) {
 }
 
 std::optional<LogSummary> ReduceDamagedLog(const LogSummary& damaged, const LogRuns& dispensable,
-                                           std::span<const LogSummary> others) {
+                                           std::span<const LogSummary> others,
+                                           uint64_t unserved_epoch_count) {
   constexpr Epoch kGapEpoch = std::numeric_limits<Epoch>::max();
   const MergedLog log = MergeLogs(others, kGapEpoch);
+  // The start of a witnessed merge adds records (M5), which only a second start can commit.
+  LogRuns records = damaged.records;
+  std::erase_if(records, [&](const LogRun& run) {
+    return run.epoch > log.merged_epoch && run.epoch + unserved_epoch_count > damaged.started_epoch;
+  });
   // Two members have held what it has checkpointed, in its stable epoch. Its last record is no
   // no-op, so two have also started that record's epoch. The others lack either only after a
   // rollback.
@@ -63,10 +69,10 @@ std::optional<LogSummary> ReduceDamagedLog(const LogSummary& damaged, const LogR
       std::min(damaged.stable_epoch, damaged.started_epoch) > log.merged_epoch;
   if (log.last_seq < damaged.checkpoint_seq ||
       std::ranges::count(checkpointed, kGapEpoch, &LogRun::epoch) > 0 || has_later_checkpoint ||
-      (!damaged.records.empty() && damaged.records.back().epoch > log.merged_epoch)) {
+      (!records.empty() && records.back().epoch > log.merged_epoch)) {
     return std::nullopt;
   }
-  LogRuns records = ClipRuns(damaged.records, log.checkpoint_seq + 1, kMaxSeq);
+  records = ClipRuns(records, log.checkpoint_seq + 1, kMaxSeq);
   records = SubtractRuns(SubtractRuns(records, log.records), dispensable);
   const size_t older_run_count =
       std::erase_if(records, [&](const LogRun& run) { return run.epoch != log.merged_epoch; });

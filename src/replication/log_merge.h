@@ -49,8 +49,10 @@ HistoryFork MakeFork(const MergedLog& log, ReplicaId replica_id);
 // For a merge that should not depend on the replica with the log `damaged`, although one of the
 // `others` may be rolled back. Returns the reply that stands for that replica: the records that
 // only it has, without the `dispensable` ones. Returns nothing if its whole log is needed.
+// In its last `unserved_epoch_count` epochs, it has started only as a primary that did not serve.
 std::optional<LogSummary> ReduceDamagedLog(const LogSummary& damaged, const LogRuns& dispensable,
-                                           std::span<const LogSummary> others);
+                                           std::span<const LogSummary> others,
+                                           uint64_t unserved_epoch_count = 0);
 
 struct StartPlan {
   // Some record is known only as part of a peer's image. The other fields are then incomplete.

@@ -97,7 +97,8 @@ Response<SealResponse> ServeSeal(Replica& replica, Packet<ReplicaAddress> reques
   payload += ViewArrayBytes<LogRun>(dispensable);
   if (CLEAT_MUTATION("floor_not_merged")) log.checkpoint_seq = replica.GetState().checkpoint_seq;
   co_return Packet<SealResponse>{
-      .body = {log.started_epoch, log.checkpoint_seq, replica.HasDamagedImage(), log.stable_epoch},
+      .body = {log.started_epoch, log.checkpoint_seq, replica.HasDamagedImage(),
+               replica.CountUnservedEpochs(), log.stable_epoch},
       .payload = Buffer::CopyFrom(payload),
       .trailer = Buffer::CopyFrom(ViewArrayBytes<LogRun>(log.records))};
 }

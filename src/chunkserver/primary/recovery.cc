@@ -26,7 +26,8 @@ struct SealReply {
   std::shared_ptr<const SupportExpiry> support_expiry;
   LogTrust trust = LogTrust::kConfirmed;
   SealFlags flags;
-  LogRuns dispensable_records;  // See Replica::ListDispensableRecords.
+  LogRuns dispensable_records;        // See Replica::ListDispensableRecords.
+  uint32_t unserved_epoch_count = 0;  // See Replica::CountUnservedEpochs.
 };
 
 struct SealRound {
@@ -51,7 +52,8 @@ Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, 
       log.forks = ConsumeForkRuns(payload);
       round.replies.push_back({lanes, address.replica_id, std::move(log),
                                response->body.has_damaged_image != 0, member.support_expiry, trust,
-                               flags, DecodeRuns(payload).value_or(LogRuns())});
+                               flags, DecodeRuns(payload).value_or(LogRuns()),
+                               response->body.unserved_epoch_count});
       break;
     }
     if (response.status().code() == StatusCode::kStaleEpoch) {
@@ -146,9 +148,11 @@ Task<> WaitForWitness(const Replica& replica, const Grant& grant, SealRound& rou
     if (witness.report) {
       const MergedLog log = MergeReplies(round.replies, replica.GetSealedEpoch());
       const WitnessReport& report = *witness.report;
-      if (witness.lacks_records || !HasAcknowledgedRecords(log, report.acknowledged) ||
-          HasUnfetchableRecord(log, round.replies)) {
-        CLEAT_COVER("merge_lacked_acknowledged_record");
+      const bool is_incomplete =
+          witness.lacks_records || !HasAcknowledgedRecords(log, report.acknowledged);
+      if (is_incomplete || HasUnfetchableRecord(log, round.replies)) {
+        CLEAT_COVER(is_incomplete ? "merge_lacked_acknowledged_record"
+                                  : "merge_had_unreadable_record");
         lacks_records = true;
         witness.report.reset();
       } else if (!report.sends_unanswered_writes ||
@@ -201,8 +205,8 @@ void ExcludeReply(const Grant& grant, SealRound& round, ReplicaId id) {
   }
   const auto excluded = std::ranges::find(round.replies, id, &SealReply::replica_id);
   if (std::ranges::count(grant.required_seals, id) > 0 || may_be_rolled_back) {
-    std::optional<LogSummary> reduced =
-        ReduceDamagedLog(excluded->log, excluded->dispensable_records, others);
+    std::optional<LogSummary> reduced = ReduceDamagedLog(
+        excluded->log, excluded->dispensable_records, others, excluded->unserved_epoch_count);
     if (!reduced) return;
     excluded->log = *std::move(reduced);
     if (!excluded->log.records.empty()) return;
@@ -299,7 +303,8 @@ Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, c
                                nullptr,
                                replica.GetLogTrust(),
                                {replica.GetState().IsPartial()},
-                               dispensable_records});
+                               dispensable_records,
+                               replica.CountUnservedEpochs()});
     } else {
       calls.Add(SealMember(replica.GetContext(), {replica.GetChunk(), member.replica_id, epoch},
                            member, round));
@@ -546,6 +551,7 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
   const std::optional<Task<>> decline_timer =
       may_decline ? StartDeclineTimer(replica, replies, log) : std::nullopt;
   Clock& clock = replica.GetContext().runtime.clock;
+  replica.RecordStartAsPrimary(log);
   while (true) {
     const Task<Status> start = repetition.StartEpoch(log);
     if (decline_timer && co_await WaitForTimer(clock, *decline_timer, start) &&

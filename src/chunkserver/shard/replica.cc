@@ -136,6 +136,24 @@ void Replica::Retire(const Status& cause) {
   context_.events.on_report_changed();
 }
 
+bool Replica::IsStartedEpochUnserved() const {
+  const Epoch epoch = GetState().started_epoch;
+  return served_epoch_ < first_unserved_epoch_ && first_unserved_epoch_ <= epoch &&
+         std::ranges::count(primary_epochs_, epoch) > 0;
+}
+
+void Replica::RecordStartAsPrimary(const MergedLog& log) {
+  const Epoch started_epoch = GetState().started_epoch;
+  const bool is_continued = IsStartedEpochUnserved() && log.merged_epoch <= started_epoch;
+  if (!is_continued) first_unserved_epoch_ = log.epoch;
+  primary_epochs_ = {log.epoch, is_continued ? started_epoch : 0};
+}
+
+uint32_t Replica::CountUnservedEpochs() const {
+  if (!HasDamagedImage() || !IsStartedEpochUnserved()) return 0;
+  return std::min<uint64_t>(GetState().started_epoch - first_unserved_epoch_ + 1, UINT32_MAX);
+}
+
 Task<LogRuns> Replica::ListDispensableRecords() const {
   LogRuns runs;
   if (!HasDamagedImage()) co_return runs;

@@ -98,6 +98,11 @@ class Replica {
   }
   void SetConfirmed(bool is_confirmed) { is_confirmed_ = is_confirmed; }
   void SetServedEpoch(Epoch epoch) { served_epoch_ = epoch; }
+  // Call before this process starts `log` as its primary.
+  void RecordStartAsPrimary(const MergedLog& log);
+  // The number of epochs, through the started one, in which this process has started only as the
+  // primary, and has not served. Zero without a damaged image.
+  uint32_t CountUnservedEpochs() const;
 
   // See ChunkAssignment::can_vote.
   bool CanVote() const { return can_vote_; }
@@ -130,6 +135,8 @@ class Replica {
   Task<Status> ChangeImage(Callback<Task<Status>(BlockTransfer&)> operation);
 
  private:
+  bool IsStartedEpochUnserved() const;
+
   bool IsPreviousEpoch(Epoch epoch) const { return epoch != 0 && epoch + 1 == sealed_epoch_; }
   void SetCompletePrefix(Floor prefix);
   static Task<> FinishImageChange(Semaphore::Permit permit, Task<Status> operation,
@@ -142,6 +149,9 @@ class Replica {
   Callback<> on_sealed_;
   Epoch sealed_epoch_;
   Epoch served_epoch_ = 0;
+  Epoch first_unserved_epoch_ = 0;
+  // The last that it has tried to start as the primary, and the last before that it has started so.
+  std::array<Epoch, 2> primary_epochs_{};
   Epoch stalled_epoch_ = 0;
   Instant next_speculative_release_time_ = Instant::min();
   bool is_confirmed_ = true;

@@ -530,9 +530,10 @@ class SeedRun {
       paths.emplace_back("disk_found_unreadable");
     }
     if (faults_->damage_count == 0 && !faults_->has_failed_reads) {
-      paths.insert(paths.end(), {"blocks_repaired", "store_read_found_corruption",
-                                 "store_kept_fragments_of_damaged_block",
-                                 "store_scrub_found_invalid_log_block", "store_repaired_summary"});
+      paths.insert(paths.end(),
+                   {"blocks_repaired", "store_read_found_corruption",
+                    "store_kept_fragments_of_damaged_block", "store_scrub_found_invalid_log_block",
+                    "store_repaired_summary", "merge_had_unreadable_record"});
     }
     if (faults_->damage_count == 0) {
       paths.insert(paths.end(),

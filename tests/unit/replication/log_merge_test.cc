@@ -74,6 +74,17 @@ TEST(DecodeRunsTest, RejectsOverlappingRuns) {
   EXPECT_EQ(DecodeRuns(ViewBytes(runs[0])), LogRuns{runs[0]});
 }
 
+// K1112
+TEST(ReduceDamagedLogTest, RecordsOfUnservedEpochsShowNoRollback) {
+  const std::vector<LogSummary> others = {{4, 435, {{436, 442, 2}, {443, 482, 4}}, 4},
+                                          {2, 435, {{436, 442, 2}}, 2}};
+  const LogSummary damaged = {9, 453, {{454, 482, 4}, {483, 498, 6}}, 4};
+  EXPECT_FALSE(ReduceDamagedLog(damaged, {}, others, /*unserved_epoch_count=*/3).has_value());
+  const auto reduced = ReduceDamagedLog(damaged, {}, others, /*unserved_epoch_count=*/4);
+  ASSERT_TRUE(reduced.has_value());
+  EXPECT_TRUE(reduced->records.empty());
+}
+
 TEST(ReduceDamagedLogTest, StableEpochShowsARollbackOnlyWithALaterCheckpoint) {
   const std::vector<LogSummary> others = {{5, 140, {{141, 143, 5}}, 5},
                                           {5, 134, {{135, 143, 5}}, 5}};
