@@ -49,7 +49,9 @@ class VolumeVerifier {
         ++report_.identical_chunk_count;
         continue;
       }
-      report_.failures[index] = status;
+      report_.failures[index] =
+          Status(status.code(), "{}",
+                 ConvertToVolumeOffsets({volume_id_, index}, std::string(status.message())));
       // Thousands of chunks could each take the whole timeout for the same cause.
       if (status.code() != StatusCode::kCorruptData) next_index_ = report_.chunk_count;
     }

@@ -18,4 +18,8 @@ inline std::string MakeSnapshotFindingPrefix(SnapshotId id) {
   return fmt::format("snapshot {}: ", id);
 }
 
+// In `text`, an offset that follows the ID of `chunk` is in that chunk, as in all findings of
+// release 0.3.0. Returns the text with those offsets in the volume.
+std::string ConvertToVolumeOffsets(ChunkId chunk, std::string text);
+
 }  // namespace cleat
