@@ -17,6 +17,9 @@ as rolled back (`test_stopped_controller_keeps_abandoned_summary`, expected to f
 `force-recover` refused such a chunk, as it had no survivor, so the volume was lost. It now takes the most recent rolled-back replica
 (`test_forced_recovery_refuses_three_rolled_back_members`).
 
+**Two histories.** Let the cluster fork at the copies into two branches: the controller's summary is from one, and the disks are from the other. If the disks' branch came later, they are intact. If it came first and was abandoned, and the
+disks were then returned to it by accident, they lack acknowledged writes. The disks, the backup and that summary have the same versions in both. Only wall clocks could order the branches, and a wrong one would then lose writes silently, so that was not built.
+
 **Rejected.** Ignoring a summary that contradicts all three members: an accidental rollback of the three disks would then serve stale data without an error.
 
 **Tests.** `test_saved_summaries.py`, `test_rehearsal_on_copies.py`, `test_standby_summary.py` and `test_state_directory.py`.

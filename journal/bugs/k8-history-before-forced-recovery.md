@@ -64,7 +64,19 @@ It costs one file, and the summary's size in the cluster record after such a res
 
 Letting the leader await the controllers instead was rejected: one that is lost after the restore would need a further command. A deletion costs two more queries and a synced file, and a restore needs every controller or a flag.
 
-**What remains.** Take two histories. In one, all machines stop just after the backup. In the other, a recovery follows; then every disk that saw it is rolled back, or is stopped and not listed, every controller loses its state directory with etcd, and the
+**Seventh fix.** An independent test of the argument below (model-run) found more evidence that was ignored or destroyed:
+
+| Evidence | Now |
+| --- | --- |
+| A writer that opened after the recovery, and still runs | It reports the recovery's writer epoch, which the leader stores. While no chunk's record has reached it, the volume's chunks wait for further nodes or for a forced recovery |
+| The `.recovery` and `.deletions` files, which a rehearsal through the same configuration overwrote | Each keeps the last summary of every cluster and restore, up to 4 MiB |
+| A deletion whose command was killed before it wrote the file | A repetition of the command writes it |
+| A large summary | See [K1110](k1110-large-summary-ignored.md) |
+
+A writer reports every 3 s, and no chunk is verified for one lease, so it is heard in time if it reaches the leader. It can delay only its own volume.
+Readers are not used. One can open before the recovered chunk has served, when no disk need have saved the recovery, so it would stop a restore that loses nothing. A client that holds a deleted volume open is no witness of the deletion either.
+
+**What remains.** Take two histories. In one, all machines stop just after the backup. In the other, a recovery follows; then every disk that saw it is rolled back, or is stopped and not listed, every controller loses its state directory with etcd, every client that saw it has ended, and the
 restore runs with another configuration file. The backup, the request, the controllers and every running disk have the same bytes in both. The first must serve, so the second does too. The same holds for a deletion.
 It also holds if the operator gives up such a disk as lost: let the same disk be lost in the first history, where it has no replica of the chunk, so that the chunk must still serve.
 Members that start later [retain](k53-late-replicas-deleted.md) their replicas, and the status warns. A backup after the recovery, which the runbook now asks for, ends the exposure.
@@ -73,3 +85,4 @@ A deletion is also missed if it followed an earlier restore of the same backup, 
 **Tests.** `NodeListRestoreTest`, `WitnessedForkRestoreTest`, `test_restore_serves_history_before_forced_recovery`, and
 `HideForcedRecovery` in the simulator, which catches the mutation `trust_agreeing_members`. `HiddenForkRestoreTest` has an incomplete list and no witness.
 For the sixth fix: `test_restore_undoes_deletion`, `NodeWithADamagedStoreRevealsIt`, `ControllersSummaryInTheRequestRevealsIt` and `DiskFromAfterAConfirmedRestoreRevealsADeletion`.
+For the seventh: `HiddenForkBesideWriterTest` and `test_deletion_under_another_restore_replaces_record`. The tests without a witness now close their writer.

@@ -11,31 +11,55 @@ namespace cleat {
 namespace {
 
 constexpr uint64_t kMaxFileBytes = 16 * kMiB;
+// Both files must fit in the requests of a restore. The most recent summaries are first.
+constexpr uint64_t kMaxKeptBytes = 4 * kMiB;
 constexpr std::string_view kRecoverySuffix = ".recovery";
 constexpr std::string_view kDeletionSuffix = ".deletions";
 
-// The file has the summary's CRC32C, and then the summary.
+// The file has a CRC32C, and then a proto::SummaryList.
 Result<std::filesystem::path> GetSummaryPath(const GlobalOptions& global, std::string_view suffix) {
   CLEAT_ASSIGN_OR_RETURN(std::filesystem::path path, ResolveConfigPath(global.config));
   return path += suffix;
 }
 
+Result<proto::SummaryList> ReadSummaries(const GlobalOptions& global, std::string_view suffix) {
+  CLEAT_ASSIGN_OR_RETURN(const std::filesystem::path path, GetSummaryPath(global, suffix));
+  proto::SummaryList list;
+  if (!FileExists(path)) return list;
+  CLEAT_ASSIGN_OR_RETURN(const std::string contents, ReadWholeFile(path, kMaxFileBytes));
+  std::string_view bytes = contents;
+  const std::optional<uint32_t> crc = ConsumeStruct<uint32_t>(bytes);
+  if (crc == ComputeCrc32c(bytes) && list.ParseFromString(std::string(bytes))) return list;
+  return Status(StatusCode::kCorruptData, "{} has a wrong checksum", path.string());
+}
+
+// Whether `later_bytes` is a summary of the same cluster and restore that is at least as recent.
+bool IsSuperseded(const std::string& bytes, const std::string& later_bytes) {
+  proto::ClusterSummary summary;
+  proto::ClusterSummary later;
+  return summary.ParseFromString(bytes) && later.ParseFromString(later_bytes) &&
+         summary.cluster_id() == later.cluster_id() &&
+         summary.own_restore_version() == later.own_restore_version() &&
+         summary.version() <= later.version();
+}
+
+// Keeps the summaries of other histories, since `summary` may be from a rehearsal or an outdated
+// etcd.
 Status WriteSummary(const GlobalOptions& global, std::string_view suffix,
                     const std::string& summary) {
   CLEAT_ASSIGN_OR_RETURN(const std::filesystem::path path, GetSummaryPath(global, suffix));
-  const uint32_t crc = ComputeCrc32c(summary);
-  return WriteWholeFile(path, std::string(ViewBytes(crc)) + summary);
-}
-
-// Returns an empty string if there is none.
-Result<std::string> ReadSummary(const GlobalOptions& global, std::string_view suffix) {
-  CLEAT_ASSIGN_OR_RETURN(const std::filesystem::path path, GetSummaryPath(global, suffix));
-  if (!FileExists(path)) return std::string();
-  CLEAT_ASSIGN_OR_RETURN(const std::string contents, ReadWholeFile(path, kMaxFileBytes));
-  std::string_view summary = contents;
-  const std::optional<uint32_t> crc = ConsumeStruct<uint32_t>(summary);
-  if (crc == ComputeCrc32c(summary)) return std::string(summary);
-  return Status(StatusCode::kCorruptData, "{} has a wrong checksum", path.string());
+  proto::SummaryList list;
+  list.add_summaries(summary);
+  if (const Result<proto::SummaryList> earlier = ReadSummaries(global, suffix); earlier.ok()) {
+    for (const std::string& bytes : earlier->summaries()) {
+      if (!IsSuperseded(bytes, summary) && list.ByteSizeLong() + bytes.size() <= kMaxKeptBytes) {
+        list.add_summaries(bytes);
+      }
+    }
+  }
+  const std::string bytes = list.SerializeAsString();
+  const uint32_t crc = ComputeCrc32c(bytes);
+  return WriteWholeFile(path, std::string(ViewBytes(crc)) + bytes);
 }
 
 void WarnIfNotRecorded(std::string_view change, const Status& status) {
@@ -134,11 +158,10 @@ Result<std::vector<std::string>> CollectRecoverySummaries(
   std::vector<std::string> summaries;
   for (const auto& [suffix, change] :
        {std::pair(kRecoverySuffix, "forced recovery"), std::pair(kDeletionSuffix, "deletion")}) {
-    if (Result<std::string> summary = ReadSummary(global, suffix); summary.ok()) {
-      summaries.push_back(*std::move(summary));
+    if (const Result<proto::SummaryList> list = ReadSummaries(global, suffix); list.ok()) {
+      summaries.insert(summaries.end(), list->summaries().begin(), list->summaries().end());
     } else {
-      fmt::print(stderr, "cleat: not using the record of the last {}: {}\n", change,
-                 summary.status());
+      fmt::print(stderr, "cleat: not using the record of the last {}: {}\n", change, list.status());
     }
   }
   CLEAT_ASSIGN_OR_RETURN(const std::vector<std::string> kept,

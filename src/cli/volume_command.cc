@@ -106,9 +106,12 @@ Status LimitVolume(const GlobalOptions& global, const proto::LimitVolumeRequest&
 Status DeleteVolume(const GlobalOptions& global, const VolumeOptions& options) {
   proto::GetVolumeRequest query;
   query.set_name(options.name);
-  CLEAT_ASSIGN_OR_RETURN(const proto::VolumeInfo info, CallController(global, kGetVolume, query));
+  const Result<proto::VolumeInfo> info = CallController(global, kGetVolume, query);
+  // An earlier command may have been killed between the deletion and its record.
+  if (info.status().code() == StatusCode::kNotFound) SaveDeletionSummary(global);
+  CLEAT_RETURN_IF_ERROR(info.status());
   proto::DeleteVolumeRequest request;
-  request.set_volume_id(info.volume().volume_id());
+  request.set_volume_id(info->volume().volume_id());
   request.set_force(options.force);
   request.set_name(options.name);
   request.set_request_token(GenerateRequestToken());

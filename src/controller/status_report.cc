@@ -72,9 +72,16 @@ std::string DescribeVerification(const RestoreVerifier& verifier) {
   return text;
 }
 
-void AddMissingReplicas(ClusterState& state, const ChunkState& chunk,
-                        proto::ClusterStatus& status) {
+void AddMissingReplicas(ClusterState& state, const RestoreVerifier& verifier,
+                        const ChunkState& chunk, proto::ClusterStatus& status) {
   if (state.IsRevived(*state.FindVolume(chunk.record.chunk.volume))) return;
+  if (const VolumeId id = chunk.record.chunk.volume; verifier.LacksReportedRecovery(id)) {
+    return status.add_reasons(fmt::format(
+        "a writer has used volume {0} after a forced recovery of which no reported replica knows; "
+        "start every chunkserver that joined after the backup, and if that does not help, see "
+        "`cleat volume force-recover {0}`",
+        state.FindVolume(id)->record.name()));
+  }
   const NodeState* node = FindUnreportedNode(state);
   status.add_reasons(fmt::format(
       "restored chunk {0} of {1} has fewer than two known replicas; if the volume was deleted "
@@ -215,7 +222,7 @@ void AddChunkHealth(ClusterState& state, const RestoreVerifier& verifier,
   }
   unavailable_count += report(ChunkHealth::kUnverified, DescribeVerification(verifier));
   if (const ChunkState* chunk = verifier.GetChunkLackingReplicas()) {
-    AddMissingReplicas(state, *chunk, status);
+    AddMissingReplicas(state, verifier, *chunk, status);
   }
   unavailable_count += report(ChunkHealth::kUnavailable,
                               "have no serving primary; each needs two of its nodes to be up, so "

@@ -363,7 +363,17 @@ RestoreVerifier::Verdict RestoreVerifier::CheckRecord(const ChunkRecord& record)
       (holder_count < kQuorumSize && holder_count + uncreated_count < kReplicaCount)) {
     return Verdict::kLacksReplicas;
   }
-  return MayOtherDisksHaveLaterRecord(record) ? Verdict::kAwaitsNodes : Verdict::kFinal;
+  if (MayOtherDisksHaveLaterRecord(record)) return Verdict::kAwaitsNodes;
+  return LacksReportedRecovery(record.chunk.volume) ? Verdict::kLacksReplicas : Verdict::kFinal;
+}
+
+// F4. A chunk that has served since a forced recovery has saved its initial writer epoch.
+bool RestoreVerifier::LacksReportedRecovery(VolumeId id) const {
+  const VolumeState& volume = *context_.state.FindVolume(id);
+  return std::ranges::all_of(volume.chunks, [&](const ChunkState& chunk) {
+    return GetLatestRecord(chunk).initial_writer_epoch <
+           volume.record.reported_recovery_writer_epoch();
+  });
 }
 
 // Two disks have saved each membership that has served. Removing a node excuses it, but a removed

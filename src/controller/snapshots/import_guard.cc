@@ -37,7 +37,9 @@ Status CheckCanCreateGuard(const proto::VolumeRecord& volume,
 
 bool IsAwaitingImport(const proto::VolumeRecord& volume) {
   // A restore and a forced recovery raise the writer epoch, and a guard that times out takes an ID.
-  return volume.is_import_target() && (volume.writer_epoch() == 0 || volume.snapshot_id() == 0);
+  return volume.is_import_target() &&
+         (volume.writer_epoch() == 0 || (volume.snapshot_id() == volume.initial_guard_id() &&
+                                         FindImportGuard(volume.snapshots()) == nullptr));
 }
 
 Status CheckImportClaim(const proto::VolumeRecord& volume, const proto::ImportClaim& claim) {

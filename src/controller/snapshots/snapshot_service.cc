@@ -266,6 +266,8 @@ Task<Result<SnapshotId>> SnapshotService::StoreSnapshot(
   proto::VolumeRecord record = volume->record;
   // Each ID takes a transaction, so the term also exceeds the IDs that restored metadata lacks.
   const SnapshotId id = std::max({record.snapshot_id() + 1, context_.term, kMinSnapshotId});
+  if (IsAwaitingImport(record) && request.name() == kImportSnapshotName)
+    record.set_initial_guard_id(id);
   record.set_snapshot_id(id);
   record.set_needs_snapshot_markers(true);
   proto::Snapshot& snapshot = *record.add_snapshots();

@@ -133,6 +133,18 @@ Status CheckOpenCondition(const proto::VolumeRecord& volume,
   return {StatusCode::kFenced, "another writer has opened volume {} meanwhile", volume.name()};
 }
 
+// A writer may be the only witness of a forced recovery that a restored backup lacks.
+bool AddReportedRecovery(const ClusterState& state, const VolumeState& volume,
+                         const proto::ReportUseRequest& request, proto::VolumeRecord& record) {
+  const WriterEpoch epoch = request.recovery_writer_epoch();
+  if (!request.has_fenced() || epoch <= record.reported_recovery_writer_epoch() ||
+      epoch >= state.cluster.record.restore_version() || volume.HasVerifiedChunk()) {
+    return false;
+  }
+  record.set_reported_recovery_writer_epoch(epoch);
+  return true;
+}
+
 }  // namespace
 
 const NodeState* GetRoutablePrimary(const ChunkState& chunk) {
@@ -246,7 +258,8 @@ Task<Result<proto::ReportUseResponse>> StoreUse(LeaderContext& context,
   }
   proto::VolumeRecord record = volume->record;
   const bool has_new_acknowledgments = AddFinalAcknowledgments(record, request);
-  if (!UpdateOpenWriters(record, request, peer) && !has_new_acknowledgments) {
+  const bool has_new_recovery = AddReportedRecovery(context.state, *volume, request, record);
+  if (!UpdateOpenWriters(record, request, peer) && !has_new_acknowledgments && !has_new_recovery) {
     co_return ExchangeWitnessReports(context.state, *volume, request);
   }
   CLEAT_CO_RETURN_IF_ERROR(context.CheckCanChangeMetadata());

@@ -57,3 +57,22 @@ def test_restore_undoes_deletion(variant):
     assert poll_until(lambda: advice in cluster.get_status_text() or is_served(cluster), 60)
     check_outcome(advice in cluster.get_status_text(),
                   f"expected '{advice}'; got {cluster.get_status_text()}")
+
+
+def test_deletion_under_another_restore_replaces_record():
+    """K8: the record of a deletion must outlast a deletion under another restore, as in a
+    rehearsal. A repeated command must write the record that a killed one has not."""
+    cluster = start_cluster("--controllers", "1", "--lease-duration", "3s")
+    cluster.create_volume()
+    backup_path = back_up_metadata(cluster)
+    cluster.run("volume", "delete", "db", "--force")
+    (record_path,) = cluster.directory.rglob("*.deletions")
+    record_path.unlink()
+    assert "does not exist" in cluster.get_error("volume", "delete", "db")
+    check_outcome(record_path.exists(), "expected the repeated command to record the deletion")
+    first_list = record_path.read_bytes()[4:]  # After the checksum.
+    restore_metadata(cluster, backup_path)
+    cluster.run("volume", "delete", "db", "--force")
+    contents = record_path.read_bytes()[4:]
+    check_outcome(contents != first_list and contents.endswith(first_list),
+                  "expected the second record beside the first")

@@ -346,6 +346,36 @@ TEST_F(ImportGuardTest, GuardSurvivesAMetadataRestore) {
   EXPECT_EQ(OpenRoutes().code(), StatusCode::kConflict);
 }
 
+// K1083
+TEST_F(ImportGuardTest, TargetWhoseGuardHasTimedOutStaysLockedAfterARestore) {
+  Administrator& administrator = GetAdministrator();
+  proto::CreateVolumeRequest creation;
+  creation.set_name("target");
+  creation.set_size_bytes(kChunkBytes);
+  creation.set_request_token(1);
+  creation.set_is_import_target(true);
+  ASSERT_TRUE(IsOk(cluster->RunTask(administrator.Call(kCreateVolume, creation)).status()));
+  proto::CreateSnapshotRequest guard;
+  guard.set_volume_name("target");
+  guard.set_name(std::string(kImportSnapshotName));
+  guard.set_identity(1);
+  // Its refusal follows the survey of the chunks.
+  ASSERT_FALSE(cluster->RunTask(administrator.Call(kCreateSnapshot, guard)).ok());
+  simulation.RunFor(2s);
+  DropMarkers();
+  guard.mutable_import_claim()->set_guard_identity(1);
+  ASSERT_EQ(cluster->RunTask(administrator.Call(kCreateSnapshot, guard)).status().code(),
+            StatusCode::kCancelled);
+  cluster->SetMessageFilter(nullptr);
+  const auto backup = cluster->RunTask(administrator.Call(kBackUpMetadata, {}));
+  ASSERT_TRUE(IsOk(cluster->RunTask(administrator.RestoreMetadata(*backup, 1))));
+  simulation.RunFor(30s);
+  proto::OpenVolumeRequest open;
+  open.set_name("target");
+  EXPECT_EQ(cluster->RunTask(administrator.Call(kOpenVolume, open)).status().code(),
+            StatusCode::kConflict);
+}
+
 TEST_F(ImportGuardTest, GuardSurvivesAForcedRecovery) {
   volume->may_lose_writes = true;
   AuditForcedRecoveries(*cluster, *volume);

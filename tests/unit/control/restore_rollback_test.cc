@@ -166,6 +166,8 @@ TEST_F(RestoreTest, MembersThatHaveNotRestartedSinceTheBackupNeedNoThirdLog) {
 // Only the two new members know of the forced recovery. The other three agree with the backup.
 class HiddenForkRestoreTest : public RestoreTest {
  protected:
+  explicit HiddenForkRestoreTest(bool keeps_writer = false) : keeps_writer_(keeps_writer) {}
+
   void SetUp() override {
     StartWithVolume(3, 3);
     const proto::RestoreRequest backup = BackUp();
@@ -175,6 +177,10 @@ class HiddenForkRestoreTest : public RestoreTest {
     const DriveSnapshot snapshot = nodes_[2].machine->GetDrive().TakeSnapshot();
     ForkHistory();
     ASSERT_TRUE(WaitUntilHealthy());
+    if (!keeps_writer_) {
+      volume_.reset();
+      simulation_.RunFor(1s);
+    }
     for (TestNode& node : nodes_) node.machine->LosePower();
     nodes_[2].ReplaceDisk(snapshot);
     LoseEtcd();
@@ -186,7 +192,35 @@ class HiddenForkRestoreTest : public RestoreTest {
     simulation_.RunFor(delay);
     for (const size_t index : {3, 4}) StartNode(nodes_[index]);
   }
+
+  bool keeps_writer_;
 };
+
+// K8. The writer from after the forced recovery still runs.
+class HiddenForkBesideWriterTest : public HiddenForkRestoreTest {
+ protected:
+  HiddenForkBesideWriterTest() : HiddenForkRestoreTest(/*keeps_writer=*/true) {}
+};
+
+TEST_F(HiddenForkBesideWriterTest, ChunkWaitsForTheNewMembersAlsoAfterTheWriterHasEnded) {
+  simulation_.RunFor(30s);
+  volume_.reset();
+  GetLeader().machine->LosePower();
+  simulation_.RunFor(30s);
+  ASSERT_EQ(DescribeFirstChunk().primary(), "");
+  EXPECT_THAT(GetStatusText(), HasSubstr("a writer has used volume v after a forced recovery"));
+  StartNewMembersAfter(0s);
+  OpenWriter();
+  EXPECT_TRUE(EachChunkContains("new"));
+}
+
+TEST_F(HiddenForkBesideWriterTest, ForcedRecoveryAcceptsTheEarlierHistory) {
+  simulation_.RunFor(30s);
+  ASSERT_EQ(ForceRecovery().chunks_size(), 1);
+  EXPECT_EQ(WriteToEachChunk("end").code(), StatusCode::kFenced);
+  OpenWriter();
+  EXPECT_TRUE(EachChunkContains("old"));
+}
 
 TEST_F(HiddenForkRestoreTest, NewMembersThatReportLastRevealIt) {
   StartNewMembersAfter(5s);
@@ -240,6 +274,8 @@ TEST_F(RestoreTest, MergeOfTheOldMembersIsRefusedWhileALaterHistoryIsRetained) {
   const proto::RestoreRequest backup = BackUp();
   ForkHistory();
   ASSERT_TRUE(WaitUntilHealthy());
+  volume_.reset();  // It would reveal the forced recovery.
+  simulation_.RunFor(1s);
   for (TestNode& node : nodes_) node.machine->LosePower();
   LoseEtcd();
   ASSERT_TRUE(Restore(backup).ok());
