@@ -30,6 +30,11 @@ elseif(CLEAT_TEST_HOOKS)
   add_test(NAME simulator_quick_seeds COMMAND cleat-simulator --seeds 1000)
   add_test(NAME simulator_snapshot_seeds COMMAND cleat-simulator --faults snapshots --seeds 200)
   add_test(NAME simulator_clone_seeds COMMAND cleat-simulator --faults clones --seeds 60)
+  # Those 60 seeds may have no forced recovery of a clone.
+  add_test(NAME simulator_clone_recovery_seeds
+           COMMAND cleat-simulator --faults clones,forced_recovery,disable_server --seeds 20 --coverage)
+  set_tests_properties(simulator_clone_recovery_seeds PROPERTIES
+                       PASS_REGULAR_EXPRESSION "operator_recovered_clone.*\n0 of 20 seeds failed")
   add_test(NAME simulator_failed_seeds
            COMMAND cleat-simulator --seed-file ${CMAKE_CURRENT_SOURCE_DIR}/failed_seeds.txt)
   add_test(NAME simulator_mutations

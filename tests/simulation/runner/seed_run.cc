@@ -395,7 +395,8 @@ class SeedRun {
     if (!RunFor(5s)) return {};
     Node* node = FindNamedNode(GetStatusText(),
                                "node (\\S+) (started too late|has a damaged.*it is emptied)");
-    if (node == nullptr) return {};
+    // So may one whose writes failed. That is only a warning, and its drive is still needed.
+    if (node == nullptr || (node != faults_->damaged_node && faults_->has_failed_drive)) return {};
     CLEAT_COVER("operator_gave_up_retained_replicas");
     AuditDurability(cluster_, *volume_, node);
     // Its chunks may not become healthy before, so only the replicas in sync are compared.
