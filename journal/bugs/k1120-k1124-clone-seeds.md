@@ -10,3 +10,15 @@
 
 **Tests.** `SnapshotTest.CreationSurvivesTheTimeoutOfASnapshotThatItHasBarelyWaitedFor`, `LayerTest.CloneFindsTruncationWithinTheSummary`, and the expected failure `LayerTest.PowerLossKeepsNoOldSlot`.
 `StructureDamageTest` damages each kind of stored structure on all members in turn, with a scrub between them. It found nothing.
+
+## K1125: what remains (open, untraced)
+
+With these fixes and the stricter audit, 3 of the first 4,000 seeds failed. None is in the store.
+
+| Seed | Violation |
+| --- | --- |
+| 2706 | A snapshot is not listed, although no plan named it. Two disks were wiped 0.3 s after its creation, and an older backup was restored before the forced recovery, so probably no record of it survived |
+| 2803 | After read errors and a restore, the status advises emptying an intact drive |
+| 3673 | A clone that has lost two members is never recovered |
+
+Before the fixes, one seed also broke the monitor's rule on stable records, at the second forced recovery from a copying survivor. Another reached `merge_lacked_acknowledged_record` after read errors alone.
