@@ -22,8 +22,10 @@
 **Cost.**
 
 - After such a rollback the returning member is rebuilt, and the chunk needs both other members until then. If one of them is lost first, the chunk waits until the diverged member is removed too, and a recovery is forced.
-- After such a failed write, a merge that needs a witness waits for the third member, normally only until the discard is acknowledged.
-- A fork takes 120 bytes of a state entry, until its replica next takes part in a merge. There are at most four for a replica; combining more can cause a needless rebuild.
-- No format rises: forks are encoded as empty runs and ranges. A primary of 0.3.0 drops them, and ignores the dispensable records of a seal reply that has any.
+- After such a failed write, a merge that needs a witness waits for the third member, until a later request is acknowledged ([K1092](k1092-pipelined-discard.md)).
+- A fork takes 120 bytes of a state entry, until its replica has started a later epoch and a merge has followed ([K1091](k1091-combined-forks.md)). There are at most four for a replica.
+- No format rises: forks are encoded as empty runs and ranges. A merge with a member that has started under 0.3.0 drops them. A primary of 0.3.0 ignores the dispensable records of a seal reply that has any.
+
+**Limit.** A member of the merge that was copying from the lost history: [K1093](k1093-open-copy-across-merge.md).
 
 **Tests.** `CancelledWriteTest` and two of `ReturningMemberTest` fail without the fix. Also `HistoryForkTest`, the model `rollback`, `WitnessReportTest` and `DelayedCopyDoesNotFollowARecordThatExcludesIt`.

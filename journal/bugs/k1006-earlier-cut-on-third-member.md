@@ -7,6 +7,6 @@ and logged the marker again. The snapshot completed. When A was the primary agai
 
 **Cause.** The leader is the witness only of the markers that it has heard of ([K643](k643-marker-without-witness.md)). A's checkpoint had the first cut, and nothing voids a checkpoint.
 
-**Fix.** That of [K1005](k1005-diverged-third-member.md): A's checkpoint passes the fork, so A is rebuilt. Until then A could still be the source of a clone, so that now requires a member to have started the epoch in which the chunk last reported its markers.
+**Fix.** That of [K1005](k1005-diverged-third-member.md): A's checkpoint passes the fork, so A is rebuilt. Until then A could still be the source of a clone (K1090, which an independent test showed on real processes), so that now requires a member to have started the epoch in which the chunk last reported its markers.
 
 **Tests.** Both of `EarlierCutTest` fail without the fix.

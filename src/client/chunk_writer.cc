@@ -267,10 +267,12 @@ Result<Duration> ChunkWriter::Entry::AcceptResponse(Message response) {
   CLEAT_ASSIGN_OR_RETURN(const Packet<WriteResponse> packet,
                          Rpc::DecodeResponse(kWrite, std::move(response)));
   Result<Duration> latency = owner.router_.RecordAcknowledgment(owner.chunk_.index, packet.body);
-  // W6. A record of the failed write precedes this one, so the acknowledged prefix includes it.
-  if (latency.ok() && first_completed_below > owner.last_unwitnessed_id_ &&
-      packet.body.prefix_seq >= packet.body.seq) {
-    owner.last_unwitnessed_id_ = 0;
+  if (latency.ok() && owner.HasUnwitnessedWrite() && packet.body.prefix_seq >= packet.body.seq) {
+    owner.covering_writes_.erase(index);
+    if (first_completed_below > owner.last_unwitnessed_id_) {
+      owner.covering_writes_.clear();
+      owner.has_uncovered_write_ = false;
+    }
   }
   return latency;
 }
@@ -359,7 +361,7 @@ void ChunkWriter::Finish(WriteIndex index, Status status) {
   }
   while (!entries_.empty() && entries_.front()->state == State::kRefused) {
     const Entry& refused = *entries_.front();
-    if (refused.MayBeCommitted()) last_unwitnessed_id_ = refused.wire_id;
+    if (refused.MayBeCommitted()) AddUnwitnessedWrite(refused);
     results.emplace_back(refused.write.request_id, refused.refusal);
     Remove(first_index_);
   }
@@ -368,7 +370,20 @@ void ChunkWriter::Finish(WriteIndex index, Status status) {
     listener_.HandleWriteFinished(chunk_.index, request_id, result);
 }
 
+void ChunkWriter::AddUnwitnessedWrite(const Entry& entry) {
+  covering_writes_.erase(entry.index);
+  last_unwitnessed_id_ = std::max(last_unwitnessed_id_, entry.wire_id);
+  const auto dependent = std::ranges::find_if(
+      entry.dependents, [this](WriteIndex index) { return FindEntry(index) != nullptr; });
+  if (dependent == entry.dependents.end()) {
+    has_uncovered_write_ = true;
+  } else {
+    covering_writes_.insert(*dependent);
+  }
+}
+
 void ChunkWriter::Remove(WriteIndex index) {
+  if (covering_writes_.contains(index)) AddUnwitnessedWrite(*FindEntry(index));
   const std::unique_ptr<Entry> entry = std::move(entries_[index - first_index_]);
   repetitions_.erase(index);
   over_budget_.erase(index);

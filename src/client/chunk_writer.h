@@ -68,7 +68,7 @@ class ChunkWriter {
   bool HasUnansweredWrite() const;
   // Whether a write has failed after an attempt without an answer, and no acknowledgment covers a
   // record of that attempt yet. The writer is no witness (M5) for the chunk meanwhile.
-  bool HasUnwitnessedWrite() const { return last_unwitnessed_id_ != 0; }
+  bool HasUnwitnessedWrite() const { return has_uncovered_write_ || !covering_writes_.empty(); }
   // Fixes the write's position in the order. It is sent only after Release.
   WriteIndex Add(ChunkWrite write);
   // Never calls the listener inline.
@@ -161,6 +161,8 @@ class ChunkWriter {
   // Cancels the dependents that precede the discard, and returns the result for `entry`.
   Status CancelDependentWrites(const Entry& entry, WriteIndex discard_index);
   void Finish(WriteIndex index, Status status);
+  // For an entry that is about to be removed. See HasUnwitnessedWrite.
+  void AddUnwitnessedWrite(const Entry& entry);
   void Remove(WriteIndex index);
 
   Router& router_;
@@ -173,7 +175,11 @@ class ChunkWriter {
   absl::btree_set<WriteIndex> discards_;    // The incomplete ones.
   WriteIndex first_index_ = 0;
   RequestId last_wire_id_ = 0;
-  RequestId last_unwitnessed_id_ = 0;             // See HasUnwitnessedWrite.
+  // See HasUnwitnessedWrite. Any record of such a write precedes that of a write which depends on
+  // it, or whose `completed_below` excludes it.
+  RequestId last_unwitnessed_id_ = 0;
+  absl::btree_set<WriteIndex> covering_writes_;   // Each depends on such a write.
+  bool has_uncovered_write_ = false;              // One has no incomplete dependent.
   absl::btree_set<WriteIndex> sent_beyond_span_;  // Serial writes, complete or not.
   Semaphore space_check_lock_{1};
   Instant space_check_time_ = Instant::min();

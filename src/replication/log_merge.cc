@@ -1,6 +1,7 @@
 #include "replication/log_merge.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "base/test_hooks.h"
@@ -17,6 +18,7 @@ MergedLog MergeLogs(std::span<const LogSummary> replies, Epoch epoch) {
   for (const LogSummary& reply : replies) {
     log.merged_epoch = std::max(log.merged_epoch, reply.started_epoch);
   }
+  bool has_forks = false;
   for (const LogSummary& reply : replies) {
     // An older log may hold records that a later merge dropped. They must not return.
     if (reply.started_epoch != log.merged_epoch && !CLEAT_MUTATION("merge_without_epoch_filter")) {
@@ -25,8 +27,11 @@ MergedLog MergeLogs(std::span<const LogSummary> replies, Epoch epoch) {
     }
     log.checkpoint_seq = std::max(log.checkpoint_seq, reply.checkpoint_seq);
     log.records = UniteRuns(log.records, reply.records);
-    // These replies have equal forks, unless release 0.3.0 has stored none.
-    if (log.forks.empty()) log.forks = reply.forks;
+    if (!std::exchange(has_forks, true)) log.forks = reply.forks;
+    // A primary removes the forks of the replicas that have started its epoch.
+    std::erase_if(log.forks, [&](const HistoryFork& fork) {
+      return std::ranges::count(reply.forks, fork) == 0;
+    });
   }
   log.stable_epoch = log.merged_epoch;
   for (const LogSummary& reply : replies) {
@@ -78,7 +83,8 @@ std::optional<LogSummary> ReduceDamagedLog(const LogSummary& damaged, const LogR
       std::erase_if(records, [&](const LogRun& run) { return run.epoch != log.merged_epoch; });
   // Its own epoch has kept records that the merged one dropped, and may have acknowledged a retry.
   if (older_run_count > 0 && damaged.started_epoch > log.merged_epoch) return std::nullopt;
-  return LogSummary{.started_epoch = log.merged_epoch, .records = std::move(records)};
+  return LogSummary{
+      .started_epoch = log.merged_epoch, .records = std::move(records), .forks = log.forks};
 }
 
 StartPlan PlanStart(const MergedLog& log, const LogSummary& local, Seq image_valid_at) {

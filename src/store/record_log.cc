@@ -129,6 +129,12 @@ Task<Status> RecordLog::Start(Epoch epoch, LogRuns runs, Seq last_seq, HistoryFo
 
 const HistoryForks& RecordLog::GetForks() const { return metadata_.GetDurable().forks; }
 
+void RecordLog::RemoveForks(ReplicaId replica_id) {
+  const auto is_removed = [&](const HistoryFork& fork) { return fork.replica_id == replica_id; };
+  if (std::erase_if(metadata_.GetNext().forks, is_removed) == 0) return;
+  std::ignore = metadata_.SaveNext(/*is_requested=*/false);
+}
+
 Task<Status> RecordLog::RaiseFloor(Floor floor) { return owner_.Detach(SaveFloor(floor)); }
 
 Task<Status> RecordLog::SaveFloor(Floor floor) {

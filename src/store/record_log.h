@@ -54,6 +54,8 @@ class RecordLog {
   Task<Status> Start(Epoch epoch, LogRuns runs, Seq last_seq, HistoryForks forks = {});
   // Returns the `forks` of the last durable Start.
   const HistoryForks& GetForks() const;
+  // Removes the forks of a replica that has started this log. It becomes durable in the background.
+  void RemoveForks(ReplicaId replica_id);
   // Gives up the records through `floor.seq`, without waiting for a checkpoint or a copy (P2). The
   // log then continues from there as from a checkpoint, but no later record is checkpointed until a
   // copy has reached the floor and so cleared it. Stable records move to overflow files when the

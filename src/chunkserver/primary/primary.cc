@@ -188,6 +188,9 @@ void Primary::HandleStatus(const Packet<StatusMessage>& message) {
     return;
   }
   const Instant now = context_.Now();
+  if (!log_->forks.empty() && status.started_epoch == epoch_) {
+    replica_.GetRecordLog().RemoveForks(status.address.replica_id);
+  }
   const bool is_voter = *index < group_.GetVoters().size();
   if (group_.GetLinks()[*index]->HandleStatus(message, now) && is_voter) progress_time_ = now;
   if (serving_ && is_voter && status.started_epoch == epoch_ && status.can_vote != 0) {

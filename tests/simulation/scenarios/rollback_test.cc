@@ -334,6 +334,27 @@ TEST_F(ReturningMemberTest, KeepsItsReplicaWithoutARollback) {
   EXPECT_TRUE(RejoinOldPrimary());
 }
 
+// K1091. The member returns as a follower, and so takes part in no merge.
+TEST_F(ReturningMemberTest, KeepsItsReplicaThroughSeveralOutages) {
+  cluster->StartNode(*primary);
+  for (Node* backup : backups) cluster->StartNode(*backup);
+  writer = &OpenClient(AccessMode::kWriter);
+  WaitUntilHealthy();
+  const Task<ChunkRecord> change = WaitForLearner();
+  Node* const absent = FindBackups()[0];
+  backups = FindMembers();
+  std::erase(backups, absent);
+  for (size_t round = 0; round < 2 * kMaxForksPerReplica; ++round) {
+    absent->machine.LosePower();
+    RestartBackups(1);
+    cluster->StartNode(*absent);
+    WaitUntilHealthy();
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer->Write({0, 1}))));
+    simulation.RunFor(1s);
+  }
+  EXPECT_FALSE(change.IsDone());
+}
+
 // K1000. The writer repeats an earlier write first, which the old primary has never received.
 class CheckpointedWriteTest : public ScenarioTest {};
 

@@ -129,6 +129,18 @@ TEST_F(WitnessReportTest, FailedWriteWithholdsTheReportUntilALaterWriteIsAcknowl
   EXPECT_THAT(RequestReport(), IsEmpty());
 }
 
+// K1092. The first attempts of writes 2 and 3 have the `completed_below` of write 1.
+TEST_F(WitnessReportTest, AcknowledgedDependentOfFailedWritesRestoresTheReport) {
+  for (int count = 0; count < 3; ++count) std::ignore = Write({0, 10});
+  DeliverMessages();
+  for (const RequestId id : {1, 2}) {
+    Answer(id, Status(StatusCode::kTooLarge));
+    simulation.RunFor(200ms);
+  }
+  Answer(3, Status());
+  EXPECT_THAT(RequestReport(), IsEmpty());
+}
+
 // K1064
 TEST_F(WitnessReportTest, CloseOmitsAChunkWhoseOnlyAttemptWasRefused) {
   std::ignore = Write({0, 10});

@@ -39,7 +39,7 @@ TEST(HistoryForkTest, ExcludesAllRecordsOfAnEpochThatTheMergeLacks) {
 TEST(HistoryForkTest, MergeKeepsOnlyTheForksOfItsEpoch) {
   const std::vector<LogSummary> replies = {{.started_epoch = 5, .forks = {{kAbsentId, 5}}},
                                            {.started_epoch = 6, .forks = {kFork}},
-                                           {.started_epoch = 6}};
+                                           {.started_epoch = 6, .forks = {{{8}, 6}, kFork}}};
   EXPECT_THAT(MergeLogs(replies, 7).forks, ElementsAre(kFork));
 }
 
