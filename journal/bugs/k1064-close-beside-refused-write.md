@@ -8,4 +8,4 @@
 
 **Fix.** A close applies the same rule as a report ([K1043](k1043-short-witness-report.md)): a write counts while an attempt has no answer. By reading, that rule missed the attempts of the second call that sends a write to a merge, so such a write now counts until it is complete.
 
-**Test.** `CloseOmitsAChunkWhoseOnlyAttemptWasRefused`.
+**Test.** `CloseOmitsAChunkWhoseOnlyAttemptWasRefused` fails without the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** One more state entry at such a return.
 
-**Test.** `ReturningMemberTest.KeepsItsReplicaThroughSeveralOutages`.
+**Test.** `ReturningMemberTest.KeepsItsReplicaThroughSeveralOutages` fails without the fix.

@@ -10,4 +10,4 @@
 
 **Limit.** A failed write that no later request overlaps still needs a request that is first sent afterwards. The row of K651 names that wait.
 
-**Test.** `AcknowledgedDependentOfFailedWritesRestoresTheReport`.
+**Test.** `AcknowledgedDependentOfFailedWritesRestoresTheReport` fails without the fix.

@@ -30,7 +30,7 @@ unanswered write, which had the payload, nor a damaged member, a restore or a co
 it accepts any error on any chunk, and should open a new writer first instead.
 
 **The argument is narrower than the wait.** A later independent test (model-run) showed it on real processes with A killed 45 s earlier, every write since acknowledged by B and C, and only B's process restarted. No history then has a write on A alone beside B.
-Two fixes are left to try, and neither was attempted:
+`test_chunk_waits_for_member_that_exited_earlier` is the expected failure. Two fixes are left to try, and neither was attempted:
 
 - Record once, durably, that A is excluded, as by an epoch that A may not start until that record is cleared. Every acknowledgment then needs C. A new epoch alone does not suffice, because A may start it unseen. It costs two transactions for each chunk and outage.
 - Keep B's log position in shared memory, which survives the crash of a process and no rollback changes.
