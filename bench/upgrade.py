@@ -76,7 +76,9 @@ class Upgrade:
         log = Path(self.nodes[names[0]]["log"])
         log_size = len(log.read_text())
         self.old.start_node(names[0])
-        wait_until(lambda: any(f"{names[0]} cannot lead" in warning
+        # An election error gives a warning with the same beginning.
+        pattern = f"{names[0]} cannot lead: the metadata has format version [0-9]+; upgrade it"
+        wait_until(lambda: any(re.search(pattern, warning)
                                for warning in self.new.query_json("status")["warnings"]),
                    "the status names the release's standby (K955)", timeout_s=60)
         for name in names[1:]:

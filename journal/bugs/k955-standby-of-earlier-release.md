@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `make test-upgrade` ends by starting a standby of 0.3.0, and waits for that warning.
+At first it accepted any "cannot lead" warning, and passed once with the fix disabled. It now needs the whole text, and then times out.
