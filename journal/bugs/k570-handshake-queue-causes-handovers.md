@@ -10,4 +10,4 @@
 
 **What remains.** The opening still took 25 s, against 24 s, because the handshakes are no faster. The runs with 200 and 600 chunkservers were not repeated, so their timeouts presumably remain. No test shows them: they need a whole machine.
 
-**Tests.** `ConnectorTest.AttemptIsQueuedUntilTheThreadStartsIt` and `CallMonitorTest.WaitForOwnHandshakesCountsAsProgress`.
+**Tests.** `ConnectorTest.AttemptIsQueuedUntilTheThreadStartsIt` and `CallMonitorTest.WaitForOwnHandshakesCountsAsProgress`, which fails with the fix disabled.

@@ -29,3 +29,10 @@ The writer would have reported the primary after 8 s instead, so the primary ans
 The queues are as long as before, so a real failover under such a backlog can still take several epochs.
 
 **Tests.** `SaturatedDiskTest.LongQueuesOfTheLogsCauseNoFailover` and `test_backlog_on_many_chunks_causes_failovers`, an intermittent expected failure.
+
+## After K991's fix
+
+No node is marked slow in the simulator's backlog any more, so `FullLogsCauseNoFailover` and the check of `failover_count` are restored, and pass. They had been removed when they failed.
+
+Four runs of the reproduction, at load averages of 50 to 100 on 32 cores, had 0, 0, 1 and 5 failovers. The logs of the first three have no slow node. The one failover followed a handover for "a client got no answer",
+whose recovery made no progress for 1 s. Why the client got no answer is untraced, and the simulator does not show it, so that test stays intermittent.

@@ -18,3 +18,6 @@ A second rule, for floods of reads, caused [K1031](k1031-reads-hide-slow-disk.md
 **Cost.** Two slow disks under the same busy chunk hide each other while it is busy. A node of 0.3.0 reports no such load, and is judged as before.
 
 **Tests.** `SaturatedDiskTest.BusyChunkMakesNoNodeSlow`, `SlowDiskUnderTheOnlyBusyPrimaryIsFound` and `test_busy_chunk_evicts_replicas_of_healthy_nodes`. [K991](k991-full-logs-make-nodes-slow.md) remains.
+
+**Two slow disks** (`TwoSlowDisksUnderOneBusyChunkAreFound`, expected to fail). Requiring that *more* than half of the other loaded disks are delayed should find them. With that change the reproduction passed its one run,
+but the earlier attempts did so too, and then failed ten. It needs those ten runs, and was not kept.
