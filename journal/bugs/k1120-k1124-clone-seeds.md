@@ -13,12 +13,14 @@
 
 ## K1125: what remains (open, untraced)
 
-With these fixes and the stricter audit, 3 of the first 4,000 seeds failed. None is in the store.
+With these fixes and the stricter audit, 6 of the first 5,000 seeds failed. None showed a wrong answer.
 
 | Seed | Violation |
 | --- | --- |
-| 2706 | A snapshot is not listed, although no plan named it. Two disks were wiped 0.3 s after its creation, and an older backup was restored before the forced recovery, so probably no record of it survived |
+| 2706, 4256 | A snapshot is not listed, although no plan named it. In 2706, two disks were wiped 0.3 s after its creation, and an older backup was restored before the forced recovery, so probably no record of it survived |
 | 2803 | After read errors and a restore, the status advises emptying an intact drive |
 | 3673 | A clone that has lost two members is never recovered |
+| 4785 | After read errors, an image keeps 368 KiB, which is more than two slots for each written block |
+| 4989 | A learner is given up for records that a rollback has removed, although no disk was rolled back |
 
 Before the fixes, one seed also broke the monitor's rule on stable records, at the second forced recovery from a copying survivor. Another reached `merge_lacked_acknowledged_record` after read errors alone.
