@@ -40,3 +40,13 @@ but a restored chunk counts as unverified until it has served, so it only said t
 It also takes each node's name from the status or the plan, and no longer from the simulator's knowledge of the damaged drive.
 
 **Test.** `RestoreTest.StatusNamesTheForcedRecoveryOfARestoredChunkWithoutWitness`.
+
+## Later runs
+
+The 22 failing seeds among the first 60,000 of `c318a2ad` passed after these fixes and that of [K1112](k1112-unserved-records-keep-damaged-member.md). The seeds 60,000 to 89,999 then ran on two intermediate commits, and three failed. No run of 100,000 seeds was made.
+
+| Seed | What happens | Cause |
+| --- | --- | --- |
+| 63378 | The status says that an intact node started too late | Its writes had failed, so it had no record of its replica, and retained it by design. The simulated operator's new check was too strict |
+| 82519 | A learner is retired without a rollback | It counted a `seq` as stable in an epoch that the merge did not have, so a fork excluded it. Not traced further |
+| 89682 | A node's own disk is refused (K1113, open) | It shares its log's file ID with its original, and is a member of a new chunk whose replica it has not stored yet. Its log then has nothing that the original's lacks |
