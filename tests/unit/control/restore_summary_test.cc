@@ -250,9 +250,11 @@ TEST_P(RehearsalTimeTest, RehearsedDeletionIsIgnored) {
   deletion.set_name("v");
   deletion.set_force(true);
   ASSERT_TRUE(Call(kDeleteVolume, deletion).ok());
-  backup.add_recovery_summaries(Call(kGetDeletionSummary, {})->SerializeAsString());
+  const proto::ClusterSummary rehearsal = *Call(kGetDeletionSummary, {});
+  backup.add_recovery_summaries(rehearsal.SerializeAsString());
   wall_time += GetParam();
   RestoreAfterPowerLoss(backup);
+  EXPECT_NE(Call(kGetDeletionSummary, {})->own_restore_version(), rehearsal.own_restore_version());
   StartNodes({0, 1, 2});
   ASSERT_TRUE(WaitUntilHealthy()) << GetStatusText();
   EXPECT_TRUE(EachChunkContains("old"));
