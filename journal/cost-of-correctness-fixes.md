@@ -91,3 +91,16 @@ The differences are within the spread of the runs. This covers the block path on
 | Time that the virtual CPUs waited for the host, s | 4.2, 0.8, 1.1 | 2.5, 16, 0.4 |
 
 At 6,000 writes/s no cost is resolved. At 24,000 the servers use 1% more CPU, and the tails of pages and reads were longer in every pair, although the ranges overlap. A cost there is likely, and is not traced.
+
+## With the forks and the reserves of the log
+
+The first two commands of this page ran alternately with both commits, four times each, on the same kind of machine, with the cluster on tmpfs. No read was wrong, and no request failed.
+
+| Measure | `c03c3123` | `3b349357` |
+| --- | --- | --- |
+| Small writes in the mix: p50, µs | 129, 140, 129, 124 | 142, 128, 124, 127 |
+| p99, µs | 414, 479, 420, 401 | 481, 395, 389, 381 |
+| Reads in the mix: p50, µs | 82, 92, 81, 81 | 95, 80, 82, 83 |
+| 16 KiB writes/s at depth 64 | 51,331, 51,310, 53,353, 49,646 | 51,735, 52,061, 54,660, 55,396 |
+
+No cost is resolved. The runs at 24,000 writes/s were not repeated, and this covers neither a mount nor the file daemon.

@@ -438,3 +438,13 @@ The long form (`--duration 1800 --seed 1`) **failed**, and was not repeated. In 
 | The file library's writer had a read answered 4 ms after its site was isolated | The answer was current. The writer serves cached reads under its lease of 250 ms, but the check recorded only `stat` and the page cache as `leased_read`. That this read came from the cache is inferred |
 
 A file writer's reads are now recorded as leased ones. `RandomFaults` still has to follow changes of the members. A run of 900 s on `3377a1e7` passed.
+
+## Before release 0.4.0
+
+Both forms ran beside builds and other tests, at a load average of 30 to 110 on 32 cores.
+
+| Form | Build | Result |
+| --- | --- | --- |
+| Long, `--duration 1800 --seed 1` | `c318a2ad` | Stopped after 100 s, by [an outdated harness](bugs/k1058-outside-check-readers.md) |
+| Power loss | `c318a2ad` | Passed: 20 scenarios, 156,000 acknowledged writes |
+| Long, the same flags | `a4477672`, with the corrected harness | Passed: 70 scenarios, 2.1 million acknowledged writes and 4.6 million reads. The longest write stall was 13.3 s |

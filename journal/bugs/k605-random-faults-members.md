@@ -7,4 +7,4 @@ before it ended each fault. Two such waits match the stall. In 76 trials of that
 
 **Fix.** The harness follows the members in the background, and decides again whether stalls are excused whenever it begins or ends a fault, and while it waits for progress.
 
-**What remains.** The original run's members are unknown, and the long check has not been repeated. The bug stays listed until it has.
+**What remains.** The original run's members are unknown, so the cause is not proven. A later [long check](../outside-check.md#before-release-040) passed, but ran `mix_random_faults` only twice.
