@@ -26,6 +26,15 @@ struct SingletonState {
 
 enum class SummaryChange : uint8_t { kNone, kRoutine, kUrgent };
 
+// See proto::AnnouncedSnapshotLoss.
+struct SnapshotLossAnnouncement {
+  IdSet snapshot_ids;
+  uint64_t chunk_count = 0;
+  WriterEpoch initial_writer_epoch = 0;
+
+  bool operator==(const SnapshotLossAnnouncement&) const = default;
+};
+
 // The leader's memory: the committed metadata, indexes over it, and what the nodes have reported.
 // Changes queue the affected chunks for review, so nothing scans all chunks. Not thread-safe.
 class ClusterState {
@@ -43,7 +52,9 @@ class ClusterState {
   absl::btree_map<VolumeId, IdSet> reported_lost_snapshot_ids;
   IdSet reported_deletions;
   // One entry for each forced recovery in progress, which its sources must save (X9).
-  std::list<std::pair<VolumeId, IdSet>> announced_snapshot_losses;
+  std::list<std::pair<VolumeId, SnapshotLossAnnouncement>> announced_snapshot_losses;
+  // Those from before the restore whose recovery no reported record shows.
+  absl::btree_map<VolumeId, std::vector<SnapshotLossAnnouncement>> reported_announcements;
   bool has_refused_foreign_node = false;
   absl::btree_map<NodeId, proto::NodeBoot> reported_boots;  // The latest from before the restore.
   SummaryChange summary_change = SummaryChange::kUrgent;    // Since it was last published.

@@ -420,6 +420,22 @@ Result<proto::ForcedRecoveryPlan> RecoverChunks(LeaderContext& context, RestoreV
   return plan;
 }
 
+// Returns an announcement without snapshots, which describes the records that `request` would
+// store.
+SnapshotLossAnnouncement PrepareAnnouncement(const VolumeState& volume,
+                                             const proto::ForceRecoveryRequest& request) {
+  SnapshotLossAnnouncement announcement{.initial_writer_epoch = volume.record.writer_epoch() + 1};
+  for (const uint64_t index : request.chunk_indexes()) {
+    if (index >= volume.chunks.size()) continue;
+    announcement.chunk_count = std::max(announcement.chunk_count, index + 1);
+    // It may be created again, with the present epoch.
+    if (volume.chunks[index].record.is_unverified) {
+      announcement.initial_writer_epoch = volume.record.writer_epoch();
+    }
+  }
+  return announcement;
+}
+
 // The administrator keeps the deletions apart (kGetDeletionSummary).
 std::string EncodeRecoverySummary(ClusterState& state) {
   proto::ClusterSummary summary;
@@ -464,13 +480,15 @@ Task<Result<proto::ForcedRecoveryPlan>> ForceRecovery(LeaderContext& context,
   Prerequisites required;
   auto plan = RecoverChunks(context, verifier, *volume, request, scope, survey, required);
   auto& announcements = context.state.announced_snapshot_losses;
-  const auto announcement = announcements.emplace(announcements.end(), id, IdSet());
+  const auto announcement =
+      announcements.emplace(announcements.end(), id, PrepareAnnouncement(*volume, request));
   const absl::Cleanup withdraw_announcement = [&] {
-    if (announcement->second != IdSet()) context.state.NoteSummaryChange(SummaryChange::kUrgent);
+    if (announcement->second.snapshot_ids != IdSet())
+      context.state.NoteSummaryChange(SummaryChange::kUrgent);
     announcements.erase(announcement);
   };
   while (!required.unsaved_sources.empty()) {
-    announcement->second = required.lost_snapshot_ids;
+    announcement->second.snapshot_ids = required.lost_snapshot_ids;
     CLEAT_CO_RETURN_IF_ERROR(
         co_await SaveSummaryOnNodes(context, summaries, required.unsaved_sources));
     required.saved_sources.merge(std::exchange(required.unsaved_sources, {}));

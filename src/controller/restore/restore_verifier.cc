@@ -104,13 +104,57 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
   if (is_from_before_restore) add_boots(summary.boots());
   state.reported_deletions.AddSet(ListDeletedVolumes(summary));
   for (const proto::VolumeSize& volume : summary.volumes()) {
-    IdSet ids(volume.lost_snapshot_ids());
-    if (is_from_before_restore) ids.AddSet(IdSet(volume.announced_lost_snapshot_ids()));
+    const IdSet ids(volume.lost_snapshot_ids());
     if (ids != IdSet()) state.reported_lost_snapshot_ids[{volume.volume_id()}].AddSet(ids);
+    for (const proto::AnnouncedSnapshotLoss& loss : volume.announced_losses()) {
+      if (!is_from_before_restore && !loss.is_from_before_restore()) continue;
+      AddAnnouncement({volume.volume_id()}, {IdSet(loss.snapshot_ids()), loss.chunk_count(),
+                                             loss.initial_writer_epoch()});
+    }
   }
   // Its other `restore_versions` include those that rehearsals have reported.
   if (is_from_before_restore) ConfirmRestore(summary.own_restore_version());
   Tick();
+}
+
+void RestoreVerifier::AddAnnouncement(VolumeId id, SnapshotLossAnnouncement announcement) {
+  ClusterState& state = context_.state;
+  std::vector<SnapshotLossAnnouncement>& announcements = state.reported_announcements[id];
+  if (std::ranges::count(announcements, announcement) > 0) return;
+  announcements.push_back(std::move(announcement));
+  const auto apply_records = [&](const absl::btree_map<ChunkId, ChunkRecord>& records) {
+    for (auto entry = records.lower_bound({id, 0});
+         entry != records.end() && entry->first.volume == id; ++entry) {
+      ConfirmAnnouncements(entry->first, entry->second);
+    }
+  };
+  apply_records(latest_records_);
+  for (const NodeState* node : state.GetNodes())
+    apply_records(node->session.records_before_restore);
+  if (const VolumeState* volume = state.FindVolume(id)) {
+    for (const ChunkState& chunk : volume->chunks) {
+      if (chunk.IsStored()) ConfirmAnnouncements(chunk.record.chunk, chunk.record);
+    }
+  }
+}
+
+// X9, F4. A replica that has served since a forced recovery has saved its initial writer epoch.
+void RestoreVerifier::ConfirmAnnouncements(ChunkId chunk, const ChunkRecord& record) {
+  ClusterState& state = context_.state;
+  const auto reported = state.reported_announcements.find(chunk.volume);
+  if (reported == state.reported_announcements.end() ||
+      record.initial_writer_epoch >= state.cluster.record.restore_version()) {
+    return;
+  }
+  std::erase_if(reported->second, [&](const SnapshotLossAnnouncement& announcement) {
+    if (chunk.index >= announcement.chunk_count ||
+        (record.version != 0 && record.initial_writer_epoch < announcement.initial_writer_epoch)) {
+      return false;
+    }
+    state.reported_lost_snapshot_ids[chunk.volume].AddSet(announcement.snapshot_ids);
+    state.NoteSummaryChange(SummaryChange::kUrgent);
+    return true;
+  });
 }
 
 void RestoreVerifier::ConfirmRestore(uint64_t restore_version) {
@@ -164,7 +208,9 @@ void RestoreVerifier::AddUnassignedReplica(NodeState& node,
   // A replica that was never sealed has no writes.
   const bool is_from_before_restore =
       replica.sealed_epoch() != 0 && replica.sealed_epoch() < restore_version;
-  if (is_from_before_restore) node.session.records_before_restore[id] = record;
+  if (!is_from_before_restore) return;
+  node.session.records_before_restore[id] = record;
+  if (!has_record) ConfirmAnnouncements(id, record);
 }
 
 Status RestoreVerifier::CheckCanEraseStore(NodeState& node, std::string_view chunk_records) {
@@ -209,6 +255,7 @@ void RestoreVerifier::AddEvidence(ChunkId id, const ChunkRecord& record) {
   // Even without a record: a node may create a replica before it has saved one.
   if (chunk == nullptr) volumes_.RequireChunk(id);
   if (record.version == 0 || record.is_unverified) return;
+  ConfirmAnnouncements(id, record);
   if (chunk != nullptr && (!chunk->record.is_unverified || chunk->has_pending_write)) return;
   for (const ReplicaRecord& replica : record.replicas) named_nodes_.insert(replica.node);
   ChunkRecord& latest = latest_records_[id];

@@ -71,6 +71,10 @@ class RestoreVerifier {
 
   // Adds the summaries that were saved under the restore with `restore_version`.
   void ConfirmRestore(uint64_t restore_version);
+  void AddAnnouncement(VolumeId id, SnapshotLossAnnouncement announcement);
+  // Takes the announced snapshots as lost if `record` may follow their recovery. An empty one, of a
+  // replica whose node has lost the record, may.
+  void ConfirmAnnouncements(ChunkId chunk, const ChunkRecord& record);
   // `record` is empty if the node has none.
   void AddEvidence(ChunkId chunk, const ChunkRecord& record);
   const ChunkState* FindUnverified(ChunkId id) const;

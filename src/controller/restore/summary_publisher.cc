@@ -26,6 +26,32 @@ IdSet ListLostSnapshots(ClusterState& state, VolumeId id) {
   return ids;
 }
 
+void AddAnnouncements(ClusterState& state, VolumeId id, proto::VolumeSize& entry) {
+  const auto add_announcement = [&](const SnapshotLossAnnouncement& announcement,
+                                    bool is_from_before_restore) {
+    if (announcement.snapshot_ids == IdSet()) return;
+    proto::AnnouncedSnapshotLoss& loss = *entry.add_announced_losses();
+    *loss.mutable_snapshot_ids() = announcement.snapshot_ids.Encode();
+    loss.set_chunk_count(announcement.chunk_count);
+    loss.set_initial_writer_epoch(announcement.initial_writer_epoch);
+    loss.set_is_from_before_restore(is_from_before_restore);
+  };
+  for (const auto& [volume_id, announcement] : state.announced_snapshot_losses) {
+    if (volume_id == id) add_announcement(announcement, /*is_from_before_restore=*/false);
+  }
+  // This summary replaces the one that had them, and a later leader may get the deciding record.
+  const auto reported = state.reported_announcements.find(id);
+  if (reported == state.reported_announcements.end()) return;
+  const auto is_verified = [](const ChunkState& chunk) { return !chunk.record.is_unverified; };
+  if (const VolumeState* volume = state.FindVolume(id);
+      volume != nullptr && std::ranges::all_of(volume->chunks, is_verified)) {
+    return;
+  }
+  for (const SnapshotLossAnnouncement& announcement : reported->second) {
+    add_announcement(announcement, /*is_from_before_restore=*/true);
+  }
+}
+
 uint64_t GetHighestRecordVersion(const ClusterState& state) {
   uint64_t version = state.cluster.record.version();
   for (const NodeState* node : state.GetNodes())
@@ -99,10 +125,7 @@ std::string EncodeSummary(ClusterState& state, bool has_positions) {
     if (stored_bytes < size_bytes) volume.set_stored_size_bytes(stored_bytes);
     volume.set_is_from_before_restore(state.GetReportedSize(id) == size_bytes);
     *volume.mutable_lost_snapshot_ids() = ListLostSnapshots(state, id).Encode();
-    for (const auto& [volume_id, snapshot_ids] : state.announced_snapshot_losses) {
-      if (volume_id == id)
-        volume.mutable_announced_lost_snapshot_ids()->MergeFrom(snapshot_ids.Encode());
-    }
+    AddAnnouncements(state, id, volume);
   }
   return summary.SerializeAsString();
 }

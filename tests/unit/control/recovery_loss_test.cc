@@ -168,8 +168,8 @@ TEST_F(RecoveryLossTest, SnapshotIsDeletedOnlyTogetherWithTheRecovery) {
   EXPECT_THAT(ReadSnapshots(), IsEmpty());
 }
 
-// K1008, which tests/simulation/open_bugs.txt runs as an expected failure.
-TEST_F(RecoveryLossTest, DISABLED_RestoreKeepsSnapshotsOfRefusedRecovery) {
+// K1008.
+TEST_F(RecoveryLossTest, RestoreKeepsSnapshotsOfRefusedRecovery) {
   StartWithVolume(3, 3);
   const auto [request, disks] = LoseDisksWithSnapshot("mon");
   DropHeartbeatsAfterSummary();
@@ -187,6 +187,89 @@ TEST_F(RecoveryLossTest, DISABLED_RestoreKeepsSnapshotsOfRefusedRecovery) {
   StartNode(nodes_[0]);
   ASSERT_TRUE(WaitUntilHealthy());
   EXPECT_THAT(ReadSnapshots(), ElementsAre("mon")) << "the restore deleted the snapshot";
+}
+
+// K1089. Only a node without a replica keeps the announcement.
+TEST_F(RecoveryLossTest, RestoreIgnoresAnnouncementOnNodeWithoutReplica) {
+  StartWithVolume(3, 3);
+  const auto [request, disks] = LoseDisksWithSnapshot("mon");
+  TestNode& other = AddNode("other", nodes_[0].rack);
+  StartNode(other);
+  simulation_.RunFor(5s);
+  DropHeartbeatsAfterSummary();
+  {
+    auto call = administrator_->controllers.CallOnce(kForceRecovery, request, 30s);
+    simulation_.RunFor(2500ms);
+    other.machine->LosePower();
+    ASSERT_FALSE(simulation_.RunUntilDone(call).ok());
+  }
+  simulation_.GetNetwork().SetFilter(nullptr);
+  for (const size_t index : {1, 2}) {
+    nodes_[index].machine->LosePower();
+    nodes_[index].ReplaceDisk(disks[index - 1]);
+    StartNode(nodes_[index]);
+  }
+  ASSERT_TRUE(WaitUntilHealthy());
+  proto::RestoreRequest backup = BackUp();
+  backup.set_overwrite(true);
+  ASSERT_TRUE(Restore(backup).ok());
+  StartNode(other);
+  ASSERT_TRUE(WaitUntilHealthy());
+  EXPECT_THAT(ReadSnapshots(), ElementsAre("mon"));
+}
+
+enum class ReportOrder : uint8_t { kRecordsFirst, kAnnouncementFirst, kElectionBetween };
+
+class AnnouncedLossTest : public RecoveryLossTest,
+                          public testing::WithParamInterface<ReportOrder> {};
+
+INSTANTIATE_TEST_SUITE_P(, AnnouncedLossTest,
+                         testing::Values(ReportOrder::kRecordsFirst,
+                                         ReportOrder::kAnnouncementFirst,
+                                         ReportOrder::kElectionBetween));
+
+// K603, K1089. The recovery has followed. No chunk has logged the deletion, and the only summary is
+// the announcement on a node without a replica.
+TEST_P(AnnouncedLossTest, RestoreAdoptsAnnouncementOfCompletedRecovery) {
+  StartWithVolume(3, 3);
+  const proto::ForceRecoveryRequest request = LoseDisksWithSnapshot("mon").first;
+  TestNode& other = AddNode("other", nodes_[0].rack);
+  StartNode(other);
+  simulation_.RunFor(5s);
+  const proto::RestoreRequest backup = BackUp();
+  DropHeartbeatsAfterSummary();
+  {
+    auto call = administrator_->controllers.CallOnce(kForceRecovery, request, 30s);
+    simulation_.RunFor(2500ms);
+    other.machine->LosePower();
+    simulation_.GetNetwork().SetFilter([](const auto&, const auto&, const Message& sent) {
+      return MatchMessage(sent, kMarkSnapshots) ? FilterAction::kDrop : FilterAction::kDeliver;
+    });
+    ASSERT_TRUE(simulation_.RunUntilDone(call).ok());
+  }
+  ASSERT_TRUE(WaitUntilHealthy());
+  for (const size_t index : {0, 1, 2}) {
+    SimulatedMachine& machine = *nodes_[index].machine;
+    machine.LosePower();
+    DriveSnapshot files = machine.GetDrive().TakeSnapshot();
+    std::erase_if(files,
+                  [](auto& file) { return file.first.find(".summary") != std::string::npos; });
+    machine.GetDrive().RestoreSnapshot(files);
+  }
+  LoseEtcd();
+  simulation_.GetNetwork().SetFilter(nullptr);
+  ASSERT_TRUE(Restore(backup).ok());
+  if (GetParam() != ReportOrder::kRecordsFirst) StartNode(other);
+  simulation_.RunFor(10s);
+  if (GetParam() == ReportOrder::kElectionBetween) {
+    for (TestController& controller : controllers_) controller.machine->CrashProcesses();
+    StartControllers();
+  }
+  for (const size_t index : {0, 1, 2}) StartNode(nodes_[index]);
+  simulation_.RunFor(10s);
+  if (GetParam() == ReportOrder::kRecordsFirst) StartNode(other);
+  ASSERT_TRUE(WaitUntilHealthy());
+  EXPECT_THAT(ReadSnapshots(), IsEmpty());
 }
 
 // K681.
