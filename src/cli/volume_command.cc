@@ -146,11 +146,16 @@ Status ShowVolume(const GlobalOptions& global, const VolumeOptions& options) {
   for (const proto::ChunkInfo& chunk : info.chunks()) allocated_bytes += chunk.allocated_bytes();
   ReportJson report = ConvertToJson(volume);
   report["allocated_bytes"] = allocated_bytes;
+  report["may_lack_allocated_bytes"] = info.may_lack_allocated_bytes();
   report["users"] = std::vector(info.users().begin(), info.users().end());
+  report["may_lack_users"] = info.may_lack_users();
   ReportRows rows = {
       {fmt::format("Volume {} (ID {}): {}, writer epoch {}, {}", volume.name(), volume.volume_id(),
                    FormatSize(volume.size_bytes()), volume.writer_epoch(), DescribeLimits(volume))},
       {"Space used: " + FormatApproximateSize(allocated_bytes) + ", before replication"}};
+  if (info.may_lack_allocated_bytes()) {
+    rows.push_back({"That omits chunks which are not serving and have not reported their size"});
+  }
   for (const std::string& user : info.users()) rows.push_back({"Open by " + user});
   if (info.users().empty()) rows.push_back({"No process has reported it open"});
   if (info.may_lack_users()) rows.push_back({"The leader is new, and may not know every handle"});

@@ -1,6 +1,7 @@
 #include "controller/request_router.h"
 
 #include "controller/nodes/heartbeat_service.h"
+#include "controller/nodes/node_discovery.h"
 #include "controller/nodes/node_service.h"
 #include "controller/nodes/registration_service.h"
 #include "controller/nodes/startup_relay_service.h"
@@ -102,6 +103,24 @@ Status CheckRequestCluster(const LeaderContext& context, const Request& request,
   }
 }
 
+// The methods whose result depends on what the nodes have reported to this leader. Creations,
+// resizes and forced recoveries do too, and wait in their handlers.
+constexpr std::array kReportDependentMethodIds = {
+    kListNodes.id, kDrainNode.id,      kRemoveNode.id, kReplaceDisk.id,
+    kGetVolume.id, kCreateSnapshot.id, kCloneVolume.id};
+
+// Responds with an error if it returns false. The caller repeats the request, so none takes effect
+// after the caller has given up.
+bool CheckNodeReports(Leader& leader, uint8_t method_id, const Responder& responder) {
+  if (std::ranges::count(kReportDependentMethodIds, method_id) == 0 ||
+      !IsDiscoveringNodes(leader.GetContext())) {
+    return true;
+  }
+  responder.SendStatus(
+      {StatusCode::kUnavailable, "the new leader is waiting for the chunkservers' reports"});
+  return false;
+}
+
 // Responds with an error if it returns false.
 template <typename Request>
 bool CheckLeadership(Leader* leader, const Request& request, const Responder& responder) {
@@ -138,7 +157,7 @@ class Router {
   // `handler` has the signature void(Leader&, Request, const Responder&).
   template <typename Request, typename Response, typename Handler>
   void ServeOnLeader(Method<Request, Response> method, const Handler& handler) {
-    rpc_.Serve(method, [&leader = leader_, handler, on_node_request = on_node_request_](
+    rpc_.Serve(method, [&leader = leader_, method, handler, on_node_request = on_node_request_](
                            Packet<Request>&& request, const Responder& responder) {
       if constexpr (std::is_same_v<Request, proto::RegisterRequest>) {
         const proto::DiskIdentity& identity = request.body.identity();
@@ -147,8 +166,10 @@ class Router {
         if (identity.cluster_id() == 0 && CanActAsNode(responder.GetPeer(), node))
           on_node_request(node, 0);
       }
-      if (CheckLeadership(leader.get(), request.body, responder))
+      if (CheckLeadership(leader.get(), request.body, responder) &&
+          CheckNodeReports(*leader, method.id, responder)) {
         handler(*leader, std::move(request.body), responder);
+      }
     });
   }
 
@@ -157,13 +178,17 @@ class Router {
   // slices, so that they do not delay the takeovers or the election that they wait for.
   template <typename Request, typename Response, typename Handler>
   void ServeQuery(Method<Request, Response> method, Handler handler) {
-    const auto answer = [&leader = leader_, handler, find_standby_routes = find_standby_routes_](
-                            const Request& request, const Responder& responder) {
+    const auto answer = [&leader = leader_, method, handler,
+                         find_standby_routes = find_standby_routes_](const Request& request,
+                                                                     const Responder& responder) {
       if constexpr (std::is_same_v<Request, proto::GetRoutesRequest>) {
         if (auto routes = find_standby_routes(request, responder.GetPeer()))
           return Respond<Response>(responder, *std::move(routes));
       }
-      if (!CheckLeadership(leader.get(), request, responder)) return;
+      if (!CheckLeadership(leader.get(), request, responder) ||
+          !CheckNodeReports(*leader, method.id, responder)) {
+        return;
+      }
       LeaderContext& context = leader->GetContext();
       if (context.state.cluster.record.is_partly_restored()) {
         responder.SendStatus(context.CheckCanChangeMetadata());

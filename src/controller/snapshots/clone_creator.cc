@@ -1,6 +1,7 @@
 #include "controller/snapshots/clone_creator.h"
 
 #include "base/tuning.h"
+#include "controller/nodes/node_discovery.h"
 #include "controller/placement/chunk_rules.h"
 #include "controller/placement/chunk_transitions.h"
 #include "controller/restore/restored_replicas.h"
@@ -31,6 +32,9 @@ CloneCreator::CloneCreator(LeaderContext& context, VolumeState& volume)
       progress_time_(context.Now()) {}
 
 Task<Status> CloneCreator::CreateChunks() {
+  // A leader that continues the clone would give an empty replica to each unreported member.
+  co_await WaitForNodeDiscovery(context_);
+  progress_time_ = context_.Now();
   // No chunk is stored before all have replicas, so a metadata restore takes none for unwritten.
   CLEAT_CO_ASSIGN_OR_RETURN(const auto members_by_index, co_await CloneAllReplicas());
   for (const auto& [index, members] : members_by_index) {

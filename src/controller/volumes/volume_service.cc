@@ -8,6 +8,7 @@
 
 #include "base/parse.h"
 #include "controller/metadata/cluster_history.h"
+#include "controller/nodes/node_discovery.h"
 #include "controller/placement/chunk_rules.h"
 #include "controller/placement/placement.h"
 #include "controller/snapshots/import_guard.h"
@@ -30,8 +31,6 @@ namespace {
 constexpr size_t kMaxCreationsPerTransaction = 64;
 constexpr int kMaxDeletionTokens = 256;
 constexpr size_t kMaxListedUsers = 8;
-// A new leader has heard from every running node by then.
-constexpr Duration kNodeDiscoveryDelay = 2500ms;
 constexpr Duration kFirstProbeTimeout = 3s;  // See PeerProber.
 constexpr Duration kChunkCreationTimeout = 30s;
 constexpr Duration kSizeSaveTimeout = 5s;
@@ -110,11 +109,7 @@ Status CheckCapacity(const LeaderContext& context, uint64_t chunk_count) {
 
 // Otherwise the first nodes to reach a new leader would get every chunk.
 Task<> WaitForNodes(LeaderContext& context) {
-  const auto is_awaited = [](const NodeState* node) { return node->IsActive() && !node->is_up; };
-  while (context.Now() < context.elected_at + kNodeDiscoveryDelay &&
-         std::ranges::any_of(context.state.GetNodes(), is_awaited)) {
-    co_await Sleep(context.runtime.clock, kPollInterval);
-  }
+  co_await WaitForNodeDiscovery(context);
   const auto is_unprobed = [](const NodeState* node) {
     return AcceptsReplicas(*node) && !node->session.is_reachable.has_value();
   };
@@ -523,7 +518,12 @@ Result<proto::VolumeInfo> DescribeVolume(ClusterState& state, std::string_view n
   CLEAT_ASSIGN_OR_RETURN(const VolumeState* volume, FindPermittedVolume(state, name, peer));
   proto::VolumeInfo info;
   *info.mutable_volume() = Summarize(*volume);
-  for (const ChunkState& chunk : volume->chunks) DescribeChunk(chunk, *info.add_chunks());
+  for (const ChunkState& chunk : volume->chunks) {
+    DescribeChunk(chunk, *info.add_chunks());
+    if (chunk.allocated_bytes == 0 && chunk.phase != proto::PrimaryReport::SERVING) {
+      info.set_may_lack_allocated_bytes(true);
+    }
+  }
   return info;
 }
 
