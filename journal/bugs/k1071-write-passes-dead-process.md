@@ -7,6 +7,7 @@
 **Cause.** A change of contents waited only for earlier changes of its own range.
 
 **Fix.** The reply to a write, a truncation or an allocation also waits for the channels that had ended when it arrived.
+[K1170's fix](k1170-marker-visible-before-dead-writes.md) moved that wait before the change.
 
 **Cost.** One `poll` for such a call, if another channel has changes in progress. Not measured. Commits wait for a dead process's queued writes, also if those are limited or in an unavailable chunk.
 

@@ -7,7 +7,7 @@
 **Cause.** A writer cannot withdraw the writes that it has accepted, and its journal waits for them. So they [use the disks' reserve](../filesystem-full-cluster.md), which is the size of a log, and at least 48 MiB.
 That assumed one writer with 32 MiB. The queue's last reserve, which is meant for commits, let one writer have 48 MiB, and nothing bounds the number of writers.
 
-**Fix of K1075.** Only writes of up to 64 KiB use that last reserve.
+**Fix of K1075.** Only writes of up to 64 KiB use that last reserve. [K1174's fix](k1174-large-commit-behind-bulk-writes.md) made that 128 KiB, and bounded the reserve at 4 MiB.
 
 **Cost.** Beside 32 MiB of queued writes, a larger one waits for any to complete, even if its caller has no other.
 

@@ -13,8 +13,6 @@ constexpr uint64_t kMaxAllocationUnitBytes = 16 * kMiB;
 // Files that are written in any order fill a volume with under twice this many extents, if the
 // largest unit allows. The metadata holds about six times as many.
 constexpr uint64_t kAllocationUnitsPerVolume = uint64_t{1} << 19;
-// Larger writes in the queue's last reserve would exceed what a full disk can still take.
-constexpr uint64_t kMaxCommitBytes = 64 * kKiB;
 constexpr uint32_t kPermissionBits = 07777;
 // The most discards of one change that a journal entry waits for.
 constexpr uint64_t kMaxJournalDiscards = 16;
@@ -87,7 +85,7 @@ Errno FileEditor::CheckFileRange(InodeNumber number, ByteRange range) const {
 Task<Errno> FileEditor::RunDataChange(InodeNumber number, DataChange change,
                                       ByteRange checked_range, bool is_serial) {
   const auto may_lack_space = [&] { return !checked_range.empty() && queue_.HasLackedSpace(); };
-  const bool is_commit = is_serial && checked_range.length <= kMaxCommitBytes;
+  const bool is_commit = is_serial && checked_range.length <= kMaxSmallPayloadBytes;
   while (true) {
     if (may_lack_space() && co_await LacksClusterSpace(number, checked_range)) {
       inodes_.DeleteInodesKeptForReaders();

@@ -11,7 +11,9 @@ namespace {
 constexpr size_t kMaxQueuedRequests = 128;
 constexpr uint64_t kMaxQueuedBytes = 16 * kMiB;
 constexpr uint64_t kReserveFactor = 2;
-constexpr uint64_t kSerialReserveFactor = 3;
+constexpr size_t kMaxRequestsWithCommits = 3 * kMaxQueuedRequests;
+// Well below the smallest reserve of a full disk, which must take all of these and the journal.
+constexpr uint64_t kMaxBytesWithCommits = kReserveFactor * kMaxQueuedBytes + 4 * kMiB;
 constexpr Duration kNoSpaceWarningInterval = 10s;
 // PostgreSQL fills each new WAL segment with zeros, and extends tables with pages of zeros.
 constexpr size_t kMinDiscardedWriteBytes = 4 * kKiB;
@@ -175,15 +177,16 @@ Task<Status> WriteQueue::WaitForJournalDependencies() {
   return WaitForMatching([](const Request& request) { return request.dependents.journal; });
 }
 
-bool WriteQueue::HasCapacity(InodeNumber inode, bool is_serial) const {
+bool WriteQueue::HasCapacity(InodeNumber inode, bool is_commit) const {
   const auto is_below_limits = [this](uint64_t factor) {
     return requests_.size() < factor * kMaxQueuedRequests &&
            payload_bytes_ < factor * kMaxQueuedBytes;
   };
   if (deferred_discard_counts_.contains(inode)) return false;
   if (is_below_limits(1)) return true;
-  return is_below_limits(is_serial ? kSerialReserveFactor : kReserveFactor) &&
-         !request_counts_.contains(inode);
+  if (request_counts_.contains(inode)) return false;
+  if (!is_commit) return is_below_limits(kReserveFactor);
+  return requests_.size() < kMaxRequestsWithCommits && payload_bytes_ < kMaxBytesWithCommits;
 }
 
 void WriteQueue::RecordFailure(const Status& status) {

@@ -53,8 +53,8 @@ class WriteQueue {
   // Callers bound the queue by starting each operation only while this holds, with no suspension in
   // between. A file that has no incomplete request, such as a commit log, has a reserve, so that it
   // does not wait for other files' bursts. A burst over many files can take all of that, so a
-  // caller that has no other request, which `is_serial` says, has a further one.
-  bool HasCapacity(InodeNumber inode, bool is_serial) const;
+  // small write of a caller that has no other request, which `is_commit` says, has a further one.
+  bool HasCapacity(InodeNumber inode, bool is_commit) const;
   Task<> WaitForAnyCompletion() { return capacity_freed_.Wait(); }
 
   // Whether a write to a chunk that overlaps `range` has lacked space, and the chunk is still full.

@@ -13,32 +13,32 @@ namespace cleat::file_service {
 // The changes of file contents that have no reply yet, by their channel's socket. Not thread-safe.
 class ActiveChanges {
  public:
-  // Returns the result of `change`, which must run to its end (L2). It may publish any file, so the
-  // result also waits for the channels that ended before this call (L3).
+  // Returns the result of `change`, which must run to its end (L2).
   Task<Reply> TrackChange(int socket_fd, Task<Reply> change) {
-    const bool has_other_channels = channels_.size() > channels_.count(socket_fd);
-    const std::optional<Task<>> ended_channels =
-        has_other_channels ? std::optional(WaitForEndedChannels()) : std::nullopt;
     ++channels_[socket_fd].change_count;
     const Reply reply = co_await change;
     if (const auto channel = channels_.find(socket_fd); --channel->second.change_count == 0) {
       channel->second.became_idle.NotifyAll();
       channels_.erase(channel);
     }
-    if (ended_channels) co_await *ended_channels;
     co_return reply;
   }
 
   // Waits for those of the sockets that have ended, whether or not their channels have seen that.
-  Task<> WaitForEndedChannels() {
-    if (channels_.empty()) co_return;
+  // Such a channel starts no further request, so this waits only for earlier changes. The channel
+  // of `own_socket_fd` may still be starting some, and is skipped.
+  Task<> WaitForEndedChannels(int own_socket_fd = -1) {
+    if (channels_.size() == channels_.count(own_socket_fd)) co_return;
     std::vector<pollfd> sockets;
     sockets.reserve(channels_.size());
     for (const auto& [socket_fd, channel] : channels_) sockets.push_back({socket_fd, POLLRDHUP});
     const bool has_failed = poll(sockets.data(), sockets.size(), /*timeout=*/0) < 0;
     std::vector<Task<>> waits;
-    for (const pollfd& entry : sockets) {
-      if (has_failed || entry.revents != 0) waits.push_back(channels_[entry.fd].became_idle.Wait());
+    for (pollfd& entry : sockets) {
+      if (entry.fd == own_socket_fd) continue;
+      // A poll of one socket allocates nothing, and gives EINTR only if there is no event.
+      const bool has_ended = has_failed ? poll(&entry, 1, /*timeout=*/0) > 0 : entry.revents != 0;
+      if (has_ended) waits.push_back(channels_[entry.fd].became_idle.Wait());
     }
     for (const Task<>& wait : waits) co_await wait;
   }

@@ -67,13 +67,14 @@ uint64_t ContentOperations::GetSizeBytes(InodeNumber number) const {
 }
 
 Task<Reply> ContentOperations::Write(InodeNumber number, std::optional<uint64_t> offset,
-                                     Buffer shared_data, bool is_serial) {
+                                     Buffer shared_data, bool is_serial, Task<> prerequisite) {
   cleatfs::Writer& writer = *mount_.GetWriter();
   ByteRange range = {offset.value_or(0), shared_data.size()};
   if (!range.FitsWithin(cleatfs::kMaxFileBytes)) co_return {EFBIG};
   Errno error = 0;
   {
     const ChangeOrder::PendingChange change(order_, number, offset ? range : kWholeFileRange);
+    if (prerequisite.IsRunning()) co_await prerequisite;
     co_await change.WaitForEarlierChanges();
     if (!offset) range.offset = GetSizeBytes(number);
     for (uint64_t start = range.offset; start < range.end() && error == 0;) {
@@ -91,8 +92,10 @@ Task<Reply> ContentOperations::Write(InodeNumber number, std::optional<uint64_t>
 }
 
 Task<Errno> ContentOperations::RunChange(InodeNumber number, PendingChange change,
+                                         Task<> prerequisite,
                                          Callback<Task<Errno>()> start_change) {
   change->RestrictToInode(number);
+  if (prerequisite.IsRunning()) co_await prerequisite;
   co_await change->WaitForEarlierChanges();
   if (const Errno error = co_await start_change()) co_return error;
   change.reset();
@@ -100,17 +103,18 @@ Task<Errno> ContentOperations::RunChange(InodeNumber number, PendingChange chang
 }
 
 Task<Errno> ContentOperations::Truncate(InodeNumber number, uint64_t size_bytes,
-                                        PendingChange change) {
-  return RunChange(number, std::move(change), [=, this] {
+                                        PendingChange change, Task<> prerequisite) {
+  return RunChange(number, std::move(change), std::move(prerequisite), [=, this] {
     return mount_.GetWriter()->ChangeAttributes(number, {.size_bytes = size_bytes});
   });
 }
 
-Task<Errno> ContentOperations::Allocate(InodeNumber number, uint32_t mode, ByteRange range) {
+Task<Errno> ContentOperations::Allocate(InodeNumber number, uint32_t mode, ByteRange range,
+                                        Task<> prerequisite) {
   const bool is_punch = mode == (FALLOC_FL_KEEP_SIZE | FALLOC_FL_PUNCH_HOLE);
   if (!is_punch && mode != 0 && mode != FALLOC_FL_KEEP_SIZE) return MakeCompletedTask(EOPNOTSUPP);
   if (range.empty()) return MakeCompletedTask(EINVAL);
-  return RunChange(number, RegisterChange(number), [=, this] {
+  return RunChange(number, RegisterChange(number), std::move(prerequisite), [=, this] {
     cleatfs::Writer& writer = *mount_.GetWriter();
     return is_punch ? writer.PunchHole(number, range)
                     : writer.Allocate(number, range, /*keep_size=*/mode != 0);

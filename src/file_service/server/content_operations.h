@@ -8,8 +8,9 @@
 namespace cleat::file_service {
 
 // The operations of all sessions on the contents of open files. Changes need a Mount that is the
-// writer, and complete when they are durable. `shared_data` may change at any time (L1).
-// Not thread-safe.
+// writer, and complete when they are durable. A change takes its position at once, and has no
+// effect while `prerequisite` runs, which must not wait for a later request. `shared_data` may
+// change at any time (L1). Not thread-safe.
 class ContentOperations {
  public:
   ContentOperations(cleatfs::Mount& mount, Executor& executor)
@@ -25,9 +26,11 @@ class ContentOperations {
   Task<Reply> Read(cleatfs::InodeNumber number, uint64_t offset, Buffer shared_data);
   // Appends if there is no `offset`. `is_serial` is as in WriteOptions.
   Task<Reply> Write(cleatfs::InodeNumber number, std::optional<uint64_t> offset, Buffer shared_data,
-                    bool is_serial);
-  Task<Errno> Truncate(cleatfs::InodeNumber number, uint64_t size_bytes, PendingChange change);
-  Task<Errno> Allocate(cleatfs::InodeNumber number, uint32_t mode, ByteRange range);
+                    bool is_serial, Task<> prerequisite);
+  Task<Errno> Truncate(cleatfs::InodeNumber number, uint64_t size_bytes, PendingChange change,
+                       Task<> prerequisite = {});
+  Task<Errno> Allocate(cleatfs::InodeNumber number, uint32_t mode, ByteRange range,
+                       Task<> prerequisite);
   // Completes when the metadata reflects the earlier changes of the file.
   Task<> WaitForChanges(cleatfs::InodeNumber number) {
     return order_.WaitForChanges(number, kWholeFileRange);
@@ -39,7 +42,7 @@ class ContentOperations {
                                        char* destination);
   // Zero if the inode has been deleted.
   uint64_t GetSizeBytes(cleatfs::InodeNumber number) const;
-  Task<Errno> RunChange(cleatfs::InodeNumber number, PendingChange change,
+  Task<Errno> RunChange(cleatfs::InodeNumber number, PendingChange change, Task<> prerequisite,
                         Callback<Task<Errno>()> start_change);
   Task<> CopyInSlices(std::string_view source, char* destination);
 

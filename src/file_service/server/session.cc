@@ -79,9 +79,9 @@ Task<Reply> Session::ExecuteRequest(Request request, Buffer shared_data, bool is
   Reply reply;
   if (ChangesContents(request)) {
     reply = co_await service_.active_changes.TrackChange(
-        socket_fd, ExecuteFileRequest(request, std::move(shared_data), is_serial));
+        socket_fd, ExecuteFileRequest(request, std::move(shared_data), is_serial, socket_fd));
   } else if (request.operation >= Operation::kClose) {
-    reply = co_await ExecuteFileRequest(request, std::move(shared_data), is_serial);
+    reply = co_await ExecuteFileRequest(request, std::move(shared_data), is_serial, socket_fd);
   } else if (request.operation >= Operation::kStatPath) {
     const bool is_writer = mount_.GetWriter() != nullptr;
     reply = co_await ExecutePathRequest(request, std::move(shared_data));
@@ -197,7 +197,8 @@ FileCapability Session::MakeCapability(cleatfs::InodeNumber number, int64_t flag
   return capability;
 }
 
-Task<Reply> Session::ExecuteFileRequest(Request request, Buffer shared_data, bool is_serial) {
+Task<Reply> Session::ExecuteFileRequest(Request request, Buffer shared_data, bool is_serial,
+                                        int socket_fd) {
   if (request.operation > Operation::kListDirectory) co_return {ENOSYS};
   const auto entry = open_files_.find(request.handle);
   if (entry == open_files_.end()) co_return {EBADF};
@@ -233,26 +234,31 @@ Task<Reply> Session::ExecuteFileRequest(Request request, Buffer shared_data, boo
       co_return {StoreResult(MakeStat(metadata, file->number), shared_data)};
     }
     default:
-      co_return co_await ChangeFile(request, *file, std::move(shared_data), is_serial);
+      co_return co_await ChangeFile(request, *file, std::move(shared_data), is_serial, socket_fd);
   }
 }
 
 Task<Reply> Session::ChangeFile(Request request, const OpenedFile& file, Buffer shared_data,
-                                bool is_serial) {
+                                bool is_serial, int socket_fd) {
   if ((file.flags & O_ACCMODE) == O_RDONLY) co_return {EBADF};
   if (GetWriter(request) == nullptr) co_return {EROFS};
   ContentOperations& contents = service_.contents;
+  // The change may publish any file, so it must not take effect before a dead process's (L3).
+  Task<> prerequisite = service_.active_changes.WaitForEndedChannels(socket_fd);
   if (request.operation == Operation::kTruncate) {
     co_return {co_await contents.Truncate(file.number, request.range.offset,
-                                          contents.RegisterChange(file.number))};
+                                          contents.RegisterChange(file.number),
+                                          std::move(prerequisite))};
   }
   if (request.operation == Operation::kAllocate) {
-    co_return {co_await contents.Allocate(file.number, request.mode, request.range)};
+    co_return {co_await contents.Allocate(file.number, request.mode, request.range,
+                                          std::move(prerequisite))};
   }
   CLEAT_CHECK(request.operation == Operation::kWrite);
   std::optional<uint64_t> offset;
   if ((file.flags & O_APPEND) == 0) offset = request.range.offset;
-  co_return co_await contents.Write(file.number, offset, std::move(shared_data), is_serial);
+  co_return co_await contents.Write(file.number, offset, std::move(shared_data), is_serial,
+                                    std::move(prerequisite));
 }
 
 }  // namespace cleat::file_service

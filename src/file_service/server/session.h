@@ -33,9 +33,10 @@ class Session {
  private:
   Task<Reply> ExecuteMountRequest(Request request, Buffer shared_data);
   Task<Reply> ExecutePathRequest(Request request, Buffer shared_data);
-  Task<Reply> ExecuteFileRequest(Request request, Buffer shared_data, bool is_serial);
+  Task<Reply> ExecuteFileRequest(Request request, Buffer shared_data, bool is_serial,
+                                 int socket_fd);
   Task<Reply> ChangeFile(Request request, const OpenedFile& file, Buffer shared_data,
-                         bool is_serial);
+                         bool is_serial, int socket_fd);
   Task<Errno> Promote(int socket_fd);
   // `shared_data` receives the FileCapability.
   Reply AddOpenFile(OpenResult result, const Buffer& shared_data);

@@ -1,7 +1,10 @@
 """A write to another file in the file daemon, after the death of a process with queued writes."""
 
+import concurrent.futures
 import os
 import time
+
+import pytest
 
 from harness.command import BUILD_DIRECTORY
 from testbed.cluster import start_cluster
@@ -9,6 +12,7 @@ from testbed.file_daemon import PFS_RDWR, load_libpfsd, mount_volume, start_file
 from testbed.mounts import create_file_system, start_mount
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import start_python
+from testbed.timing import poll_until
 
 PAGE_BYTES, QUEUE_COUNT, QUEUE_DEPTH = 4096, 8, 128
 FILE_BYTES = PAGE_BYTES * QUEUE_COUNT * QUEUE_DEPTH
@@ -31,10 +35,8 @@ os.kill(os.getpid(), 9)
 """
 
 
-def test_marker_write_follows_writes_of_killed_process():
-    """K1071: a process is killed with queued overwrites of `table`, on a volume with an IOPS limit.
-    Another then overwrites and syncs `control`, and a reader reads `table` twice.
-    Control: `control` is opened again with O_CREAT before that write."""
+def start_limited_writer():
+    """Return the library, the socket, the descriptors of both files, and a reader's directory."""
     cluster = start_cluster("--controllers", 1)
     create_file_system(cluster)
     socket_path, _ = start_file_daemon(cluster, "writer")
@@ -47,6 +49,14 @@ def test_marker_write_follows_writes_of_killed_process():
     reader, _ = start_mount(cluster, "reader", "--read-only")
     cluster.run("volume", "limit", "db", "--iops", 100)
     time.sleep(3)
+    return library, socket_path, table, control, reader
+
+
+def test_marker_write_follows_writes_of_killed_process():
+    """K1071: a process is killed with queued overwrites of `table`, on a volume with an IOPS limit.
+    Another then overwrites and syncs `control`, and a reader reads `table` twice.
+    Control: `control` is opened again with O_CREAT before that write."""
+    library, socket_path, table, control, reader = start_limited_writer()
     process = start_python(WRITER_SOURCE, BUILD_DIRECTORY / "lib/libcleat.so", socket_path)
     assert process.wait() == -9
     if IS_CONTROL:
@@ -59,4 +69,36 @@ def test_marker_write_follows_writes_of_killed_process():
     assert library.pfsd_fsync(table) == 0
     final_count = os.pread(source, FILE_BYTES, 0).count(b"n") // PAGE_BYTES
     check_outcome(first_count == final_count, f"""expected no change after the marker's write; the
+                  file had {first_count} new pages then, and {final_count} later""")
+
+
+@pytest.mark.parametrize("change", ["write", "truncate", "allocate", "rename"])
+def test_marker_is_visible_after_writes_of_killed_process(change):
+    """K1170: as above, but the reader polls `control` during its change, and reads `table` as soon
+    as that is visible. Control: `control` is first opened again with O_CREAT."""
+    library, socket_path, table, control, reader = start_limited_writer()
+    source = os.open(reader / "table", os.O_RDONLY)
+    function, *arguments = {
+        "write": (library.pfsd_pwrite, control, b"idle", 4, 0),
+        "truncate": (library.pfsd_ftruncate, control, 0),
+        "allocate": (library.pfsd_fallocate, control, 0, 0, PAGE_BYTES),
+        "rename": (library.pfsd_rename, b"/db/control", b"/db/renamed"),
+    }[change]
+    process = start_python(WRITER_SOURCE, BUILD_DIRECTORY / "lib/libcleat.so", socket_path)
+    assert process.wait() == -9
+    if IS_CONTROL:
+        assert library.pfsd_open(b"/db/control", os.O_RDWR | os.O_CREAT, 0o644) >= 0
+    result = concurrent.futures.ThreadPoolExecutor().submit(function, *arguments)
+
+    def is_change_visible():
+        if change == "rename":
+            return (reader / "renamed").exists()
+        return (reader / "control").read_bytes() != b"busy"
+
+    assert poll_until(is_change_visible, 90)
+    first_count = os.pread(source, FILE_BYTES, 0).count(b"n") // PAGE_BYTES
+    assert result.result() >= 0
+    assert library.pfsd_fsync(table) == 0
+    final_count = os.pread(source, FILE_BYTES, 0).count(b"n") // PAGE_BYTES
+    check_outcome(first_count == final_count, f"""expected no change once the marker is visible; the
                   file had {first_count} new pages then, and {final_count} later""")

@@ -526,6 +526,27 @@ TEST(FileSystemTest, LargeSerialWritesFitTheReserveOfFullDisks) {
   EXPECT_EQ(std::ranges::count_if(writes, &Task<Errno>::IsDone), 32);
 }
 
+TEST(FileSystemTest, LargestCommitsPassBulkWritesAndFitTheReserveOfFullDisks) {
+  TestFileSystem system(/*seed=*/1, /*volume_bytes=*/96 * kMiB, /*region_bytes=*/kMiB);
+  std::vector<InodeNumber> files(200);
+  for (size_t index = 0; index < files.size(); ++index) {
+    files[index] = system.CreateFile(std::to_string(index), "");
+  }
+  system.storage.full_range = {0, 96 * kMiB};
+  constexpr size_t kBulkWriteCount = 40;
+  const Buffer data = Buffer::CopyFrom(std::string(kMiB, 'a'));
+  std::vector<Task<Errno>> writes(files.size());
+  for (size_t index = 0; index < files.size(); ++index) {
+    writes[index] = system.writer->Write(
+        files[index], 0, index < kBulkWriteCount ? data : data.Slice(0, 128 * kKiB));
+  }
+  EXPECT_TRUE(writes[kBulkWriteCount - 1].IsRunning());
+  const auto commit_count = std::count_if(writes.begin() + kBulkWriteCount, writes.end(),
+                                          std::mem_fn(&Task<Errno>::IsDone));
+  EXPECT_GE(commit_count, 24);
+  EXPECT_LE(commit_count, 32);
+}
+
 TEST(FileSystemTest, OneCompletionAdmitsOneWaitingWrite) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "old");
