@@ -11,3 +11,6 @@ The readers of block volumes and of NBD must continue, as before.
 
 **Test.** `CheckerTest.RejectsFencingOfReaderWithoutLaterForcedRecovery`. A run of the four scenarios with a recovery or a restore then had no fencing violation. It failed for one stall: at a load average of 110 on 32 cores, a mount's start and promotion after a restore took 15.8 s.
 The controllers wait for one lease after a restore, and the mount opened 13.3 s after the new term began. The limit is unchanged.
+
+**A review** found that two scenarios recorded a recovery for every file system, even one that needed none. They now record it only if the command names a chunk.
+A run of those two at a load average of 230 to 270 had no fencing violation, but stalls of up to 33 s. Its etcd members, on tmpfs, kept missing their 500 ms timeout, so it counts as K886.

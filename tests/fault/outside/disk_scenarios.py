@@ -7,11 +7,12 @@ import contextlib
 import resource
 import time
 from pathlib import Path
-from typing import Iterator
+from typing import Any, Iterator
 
 from harness.command import wait_until
 from outside import disks
 from outside.deployment import CHUNKSERVER
+from outside.load import VolumeLoad, get_time_us
 from outside.nemesis import Nemesis
 from outside.scenario import register_scenario
 
@@ -257,6 +258,16 @@ def rebuild_dead_chunkserver(nemesis: Nemesis) -> None:
         wipe_removed_node(nemesis, name)
 
 
+def force_volume(nemesis: Nemesis, load: VolumeLoad) -> list[Any]:
+    """Return the chunks whose recovery was forced."""
+    start_us = get_time_us()
+    plan = nemesis.cluster.query("volume", "force-recover", load.volume, "--accept-data-loss")
+    chunks: list[Any] = plan.get("chunks", [])
+    if chunks:
+        load.record_forced_recovery(start_us)
+    return chunks
+
+
 def reopen_writers(nemesis: Nemesis) -> None:
     for load in nemesis.loads:
         load.start_writer(load.writer.site)
@@ -279,12 +290,10 @@ def force_recovery(nemesis: Nemesis) -> None:
 
             for load in nemesis.loads:
                 load.record_outside_fence()
-                load.record_forced_recovery()
 
             def force_volumes() -> bool:
                 for load in nemesis.loads:
-                    nemesis.cluster.query("volume", "force-recover", load.volume,
-                                          "--accept-data-loss")
+                    force_volume(nemesis, load)
                 chunks = nemesis.cluster.list_chunks(*(load.volume for load in nemesis.loads))
                 return bool(chunks) and not any({first, second} <= set(chunk.replicas)
                                                 for chunk in chunks)

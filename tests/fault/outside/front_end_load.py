@@ -35,11 +35,11 @@ class FrontEndLoad(VolumeLoad):
                 "outside.front_end_client", self.volume, command,
                 f"--start-time={self._start_time_us}", f"--chunk-count={self.options.chunk_count}"]
 
-    def record_forced_recovery(self) -> None:
+    def record_forced_recovery(self, start_us: int) -> None:
         """It ends the readers of a file system, which keep going until they find that out."""
         if self.volume != NBD:
             self._get_history_path(next(self._client_ids)).write_text(
-                f"cleat-history 1\nrecovery {get_time_us()}\n")
+                f"cleat-history 1\nrecovery {start_us}\n")
             self._readers.clear()
 
     def list_workload_flags(self, is_writer: bool, floods: bool) -> list[str]:

@@ -120,8 +120,8 @@ class VolumeLoad:
         self._readers += [self._start_client(SITES[index % len(SITES)], is_writer=False)
                           for index in range(len(self._readers), self.reader_count)]
 
-    def record_forced_recovery(self) -> None:
-        """Call before the command. The readers of a block volume must continue."""
+    def record_forced_recovery(self, start_us: int) -> None:
+        """`start_us` precedes the command. The readers of a block volume must continue."""
 
     def record_outside_fence(self) -> None:
         """Tell the checker that something other than a client may fence the writer from now on."""

@@ -6,7 +6,8 @@ import time
 from harness.command import wait_until
 from outside import disks
 from outside.deployment import CHUNKSERVER
-from outside.disk_scenarios import allow_new_disk, is_disk_refused, reopen_writers, reset_disk
+from outside.disk_scenarios import (allow_new_disk, force_volume, is_disk_refused, reopen_writers,
+                                    reset_disk)
 from outside.nemesis import Nemesis
 from outside.scenario import register_scenario
 
@@ -125,13 +126,10 @@ def force_recovery_beside_lagging_survivor(nemesis: Nemesis) -> None:
 
         def force_volumes() -> bool:
             for load in nemesis.loads:
-                plan = cluster.query("volume", "force-recover", load.volume, "--accept-data-loss")
-                if plan:
-                    nemesis.count_fault("force_recovery", f"{load.volume} {plan['chunks']}")
+                if chunks := force_volume(nemesis, load):
+                    nemesis.count_fault("force_recovery", f"{load.volume} {chunks}")
             return bool(cluster.get_status().get("healthy"))
 
-        for load in nemesis.loads:
-            load.record_forced_recovery()
         recovery_count = nemesis.fault_counts["force_recovery"]
         wait_until(force_volumes, "the forced recovery to complete")
         assert nemesis.fault_counts["force_recovery"] > recovery_count, (

@@ -9,6 +9,7 @@ from outside import disks
 from outside.deployment import CHUNKSERVER, CONTROLLER, ETCD
 from outside.disk_scenarios import (allow_new_disk, copy_running_disk, drain_node, is_disk_refused,
                                     reopen_writers)
+from outside.load import get_time_us
 from outside.nemesis import Nemesis
 from outside.scenario import register_scenario
 
@@ -55,7 +56,7 @@ def abandon_lost_members(nemesis: Nemesis) -> None:
             if command in str(status):
                 nemesis.count_fault("abandon_lost_member", load.volume)
                 load.record_outside_fence()
-                load.record_forced_recovery()
+                load.record_forced_recovery(get_time_us())
                 nemesis.cluster.run_command(*command.split(), check=False)
         return bool(status) and not status["unavailable_chunk_count"]
 
