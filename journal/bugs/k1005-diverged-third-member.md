@@ -26,6 +26,6 @@
 - A fork takes 120 bytes of a state entry, until its replica has started a later epoch and a merge has followed ([K1091](k1091-combined-forks.md)). There are at most four for a replica.
 - No format rises: forks are encoded as empty runs and ranges. A merge with a member that has started under 0.3.0 drops them. A primary of 0.3.0 ignores the dispensable records of a seal reply that has any.
 
-**Limit.** A member of the merge that was copying from the lost history: [K1093](k1093-open-copy-across-merge.md).
+**Fixed later.** A member that was copying from the lost history: [K1093](k1093-open-copy-across-merge.md).
 
 **Tests.** `CancelledWriteTest` and two of `ReturningMemberTest` fail without the fix. Also `HistoryForkTest`, the model `rollback`, `WitnessReportTest` and `DelayedCopyDoesNotFollowARecordThatExcludesIt`.

@@ -140,8 +140,8 @@ struct ConfirmMessage {
 };
 
 // The trailer is the replica's records, as LogRun values. A floor is reported as the checkpoint
-// (P4). The payload, which earlier releases omit, is its LogTrust, SealFlags, EncodeForkRuns and
-// Replica::ListDispensableRecords.
+// (P4). The payload, which earlier releases omit, is its LogTrust, SealFlags, EncodeForkRuns, an
+// empty run at `last_image_seq` if its log ends below that, and Replica::ListDispensableRecords.
 struct SealResponse {
   Epoch started_epoch = 0;
   Seq checkpoint_seq = 0;

@@ -22,6 +22,11 @@ bool PrecedesCopyTarget(const SnapshotCut& cut, const ReplicaMetadata& metadata)
   return !cut.IsEmpty() && metadata.copy_target && cut.first_seq < metadata.copy_target->seq;
 }
 
+// Call when the replica takes state from a source of its sealed epoch. See ReplicaState.
+void RaiseStableEpoch(ReplicaMetadata& metadata) {
+  if (metadata.started_epoch < metadata.sealed_epoch) metadata.stable_epoch = metadata.sealed_epoch;
+}
+
 }  // namespace
 
 ByteRange GetTableRepairRange(uint64_t offset) { return GetTableSpan(offset); }
@@ -146,6 +151,7 @@ Task<Status> BlockTransfer::SetCopyTarget(std::optional<Checkpoint> target) {
   }
   // The copy may need the space of these layers.
   if (target) layers_.MarkDeletedLayers(target->request_table.GetSnapshots());
+  if (target) RaiseStableEpoch(next);
   next.layers.copy_cut = {};
   next.copy_target = std::move(target);
   next.copy_offset = 0;
@@ -218,6 +224,7 @@ Task<Status> BlockTransfer::ImportImage(std::vector<ImageBlocks> batch, ImportFi
   CLEAT_CO_RETURN_IF_ERROR(co_await restorer_.RestoreDamagedRuns(
       runs, filter == ImportFilter::kAll ? std::optional(scope) : std::nullopt));
   if (filter == ImportFilter::kIntact && runs.empty()) co_return Status();
+  if (next.copy_target || valid_at > next.image_valid_at) RaiseStableEpoch(next);
   next.image_valid_at = std::max(next.image_valid_at, valid_at);
   for (LayerList& layers = next.layers; const ImageBlocks& blocks : batch) {
     if (PrecedesCopyTarget(blocks.cut, next) &&

@@ -15,6 +15,7 @@ namespace cleat {
 struct CopyProgress {
   Seq target_seq = 0;        // The source's checkpoint when the copy began.
   uint64_t next_offset = 0;  // After a crash it may be lower than before.
+  Seq last_seq = 0;          // The target, or the record that cuts the current pass, if later.
 };
 
 // What a DamageTracker has found.
@@ -32,7 +33,9 @@ struct ReplicaState : DamageState {
   Epoch sealed_epoch = 0;
   Epoch started_epoch = 0;
   Seq checkpoint_seq = 0;  // The image and its request table cover all records through this seq.
-  Epoch stable_epoch = 0;  // `checkpoint_seq` became stable in this epoch or an earlier one.
+  // `checkpoint_seq` became stable in this epoch or an earlier one. Unless `started_epoch` is
+  // higher, so did `last_image_seq` and the `last_seq` of `copy`.
+  Epoch stable_epoch = 0;
   Seq image_valid_at = 0;  // The image may hold bytes of records through this seq (C4).
   Floor floor;             // Zero, or above `checkpoint_seq`.
   // Every seq through this one is checkpointed, at or below the floor, or live and durable.
@@ -44,6 +47,8 @@ struct ReplicaState : DamageState {
   Seq last_cut_seq =
       0;               // The last record in any layer's snapshots. A copy may put it above the log.
   Seq copied_seq = 0;  // A copy needs only the blocks that changed after this seq.
+  // The last record that a block or the cut of a live snapshot reflects. No start can void it.
+  Seq last_image_seq = 0;
 
   bool IsPartial() const { return floor.seq != 0; }
 };

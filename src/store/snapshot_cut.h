@@ -9,6 +9,8 @@ namespace cleat {
 struct SnapshotCut {
   bool IsEmpty() const { return last_id == 0; }
   bool Contains(SnapshotId id) const { return !IsEmpty() && first_id <= id && id <= last_id; }
+  // The record that cuts snapshot `last_id` (X3), or zero.
+  Seq GetCutSeq() const { return IsEmpty() ? 0 : last_seq + 1; }
   bool operator==(const SnapshotCut&) const = default;
 
   SnapshotId first_id = 0;

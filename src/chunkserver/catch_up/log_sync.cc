@@ -32,6 +32,10 @@ Task<Status> LogSync::StartEpoch(MergedLog log, StartOptions options) {
   // The seal also waits for the appends of any cancelled attempt.
   CLEAT_CO_RETURN_IF_ERROR(co_await replica_.Seal(session_.GetEpoch()));
   if (!stored.GetState().IsPartial()) CLEAT_CO_RETURN_IF_ERROR(co_await WaitForImageChanges());
+  if (replica_.HasDivergedCopy(log)) {
+    CLEAT_COVER("copy_of_other_history_aborted");
+    CLEAT_CO_RETURN_IF_ERROR(co_await copier_.AbortCopy());
+  }
   for (; stored.GetState().started_epoch < session_.GetEpoch(); session_.RecordStep()) {
     // C4. A follower that has copied past the merged log is in the state of one that started first
     // and copied afterwards. Only after its start can it log new records while it copies (P7).

@@ -94,6 +94,10 @@ Response<SealResponse> ServeSeal(Replica& replica, Packet<ReplicaAddress> reques
   std::string payload(ViewBytes(replica.GetLogTrust()));
   payload += ViewBytes(SealFlags{replica.GetState().IsPartial(), replica.HasStalledAsPrimary()});
   payload += ViewArrayBytes<LogRun>(EncodeForkRuns(log.forks));
+  if (const Seq seq = replica.GetState().last_image_seq;
+      seq > std::max(log.checkpoint_seq, replica.GetState().contiguous_seq)) {
+    payload += ViewBytes(LogRun{.first_seq = seq});
+  }
   payload += ViewArrayBytes<LogRun>(dispensable);
   if (CLEAT_MUTATION("floor_not_merged")) log.checkpoint_seq = replica.GetState().checkpoint_seq;
   co_return Packet<SealResponse>{

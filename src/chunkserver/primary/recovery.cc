@@ -28,6 +28,7 @@ struct SealReply {
   SealFlags flags;
   LogRuns dispensable_records;        // See Replica::ListDispensableRecords.
   uint32_t unserved_epoch_count = 0;  // See Replica::CountUnservedEpochs.
+  Seq last_image_seq = 0;             // See ReplicaState. May be zero if `log` reaches it.
 };
 
 struct SealRound {
@@ -35,6 +36,15 @@ struct SealRound {
   std::vector<SealReply> replies{};
   Status failure{};
 };
+
+// Removes the empty run that carries SealReply::last_image_seq from the front of `payload`.
+Seq ConsumeLastImageSeq(std::string_view& payload) {
+  std::string_view rest = payload;
+  const std::optional<LogRun> run = ConsumeStruct<LogRun>(rest);
+  if (!run || run->last_seq != 0) return 0;
+  payload = rest;
+  return run->first_seq;
+}
 
 Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, SealRound& round) {
   const std::shared_ptr<MonitoredLanes> lanes = context.lanes.GetLanes(member.endpoint);
@@ -50,10 +60,11 @@ Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, 
       LogSummary log{response->body.started_epoch, response->body.checkpoint_seq, *std::move(runs),
                      response->body.stable_epoch};
       log.forks = ConsumeForkRuns(payload);
+      const Seq last_image_seq = ConsumeLastImageSeq(payload);
       round.replies.push_back({lanes, address.replica_id, std::move(log),
                                response->body.has_damaged_image != 0, member.support_expiry, trust,
                                flags, DecodeRuns(payload).value_or(LogRuns()),
-                               response->body.unserved_epoch_count});
+                               response->body.unserved_epoch_count, last_image_seq});
       break;
     }
     if (response.status().code() == StatusCode::kStaleEpoch) {
@@ -114,6 +125,14 @@ bool HasUnfetchableRecord(const MergedLog& log, const std::vector<SealReply>& re
   return !damaged.empty();
 }
 
+// M5. Only stable records reach an image, so only a rollback can remove them from a quorum's logs.
+bool HasImageBeyondLog(const MergedLog& log, const std::vector<SealReply>& replies) {
+  return std::ranges::any_of(replies, [&](const SealReply& reply) {
+    return std::max(reply.log.checkpoint_seq, reply.last_image_seq) >
+           MakeFork(log, reply.replica_id).last_shared_seq;
+  });
+}
+
 // M5. A forced recovery accepts the loss of what its survivor lacks.
 bool IsWitnessAwaited(const SealRound& round, const Grant& grant) {
   std::vector<LogTrust> trusts;
@@ -148,8 +167,9 @@ Task<> WaitForWitness(const Replica& replica, const Grant& grant, SealRound& rou
     if (witness.report) {
       const MergedLog log = MergeReplies(round.replies, replica.GetSealedEpoch());
       const WitnessReport& report = *witness.report;
-      const bool is_incomplete =
-          witness.lacks_records || !HasAcknowledgedRecords(log, report.acknowledged);
+      const bool is_incomplete = witness.lacks_records ||
+                                 !HasAcknowledgedRecords(log, report.acknowledged) ||
+                                 HasImageBeyondLog(log, round.replies);
       if (is_incomplete || HasUnfetchableRecord(log, round.replies)) {
         CLEAT_COVER(is_incomplete ? "merge_lacked_acknowledged_record"
                                   : "merge_had_unreadable_record");
@@ -304,7 +324,8 @@ Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, c
                                replica.GetLogTrust(),
                                {replica.GetState().IsPartial()},
                                dispensable_records,
-                               replica.CountUnservedEpochs()});
+                               replica.CountUnservedEpochs(),
+                               replica.GetState().last_image_seq});
     } else {
       calls.Add(SealMember(replica.GetContext(), {replica.GetChunk(), member.replica_id, epoch},
                            member, round));

@@ -30,6 +30,13 @@ Floor RefineEpoch(Floor stable, Floor complete_prefix) {
   return {stable.seq, std::min(stable.epoch, complete_prefix.epoch)};
 }
 
+// Whether `seq`, which is the image's or the open copy's, is from a record that `fork` has lost.
+// Their epoch is only an upper bound, so the lower limit of HistoryFork::Excludes does not apply.
+bool IsBeyondFork(const ReplicaState& state, Seq seq, const HistoryFork& fork) {
+  return std::max(state.stable_epoch, state.started_epoch) < fork.epoch &&
+         seq > fork.last_shared_seq;
+}
+
 }  // namespace
 
 Replica::Replica(ShardContext& context, ChunkId chunk, std::shared_ptr<StoredReplica> stored,
@@ -114,12 +121,19 @@ Status Replica::CheckHistory(const MergedLog& log) {
   for (const HistoryFork& fork : log.forks) {
     const auto prefix =
         std::ranges::find_if(prefixes, [&](Floor stable) { return fork.Excludes(stable); });
-    if (fork.replica_id != GetId() || prefix == prefixes.end()) continue;
+    const ReplicaState& state = GetState();
+    const bool has_diverged =
+        prefix != prefixes.end() || IsBeyondFork(state, state.last_image_seq, fork);
+    if (fork.replica_id != GetId() || !has_diverged) continue;
+    const Floor stable =
+        prefix != prefixes.end()
+            ? *prefix
+            : Floor{state.last_image_seq, std::max(state.stable_epoch, state.started_epoch)};
     CLEAT_COVER("replica_of_other_history_refused_start");
     return {StatusCode::kStaleEpoch,
             "seq {} was stable in epoch {}, but the merge of epoch {} lacks some of those records "
             "after a rollback of another member",
-            prefix->seq, prefix->epoch, fork.epoch};
+            stable.seq, stable.epoch, fork.epoch};
   }
   // A member of the merge may have been told of records that it never received.
   if (std::ranges::any_of(log.forks, [this](const HistoryFork& fork) {
@@ -128,6 +142,13 @@ Status Replica::CheckHistory(const MergedLog& log) {
     ForgetCompletePrefix();
   }
   return {};
+}
+
+bool Replica::HasDivergedCopy(const MergedLog& log) const {
+  const ReplicaState& state = GetState();
+  return state.copy && std::ranges::any_of(log.forks, [&](const HistoryFork& fork) {
+           return IsBeyondFork(state, state.copy->last_seq, fork);
+         });
 }
 
 void Replica::Retire(const Status& cause) {

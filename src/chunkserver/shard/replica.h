@@ -43,6 +43,8 @@ class Replica {
   // M5. Call before anything of `log` is stored. Fails with kStaleEpoch if the image has records
   // that `log` excludes, or may get them.
   Status CheckHistory(const MergedLog& log);
+  // M5. Whether the target or the cut of the open copy is from records that `log` lacks.
+  bool HasDivergedCopy(const MergedLog& log) const;
   // Has the replica reported lost, so that the controller replaces it (M2).
   void Retire(const Status& cause);
   // Returns the records in known damage whose payload cannot be read, unless the log shows that

@@ -124,13 +124,19 @@ void LocalReplica::RefreshState() {
     state_.layer_table_bytes += image->GetSummary().page_generations.size() * kBlockBytes;
   }
   state_.frozen_id = durable.layers.frozen_id;
+  state_.copied_seq = std::max(durable.checkpoint.seq, durable.layers.copied_seq);
   state_.last_cut_seq = 0;
+  state_.last_image_seq = std::max(state_.copied_seq, durable.image_valid_at);
   for (const Layer& layer : durable.layers.frozen) {
     state_.last_cut_seq = std::max(state_.last_cut_seq, layer.cut.last_seq);
+    state_.last_image_seq = std::max(state_.last_image_seq, layer.cut.GetCutSeq());
   }
-  state_.copied_seq = std::max(durable.checkpoint.seq, durable.layers.copied_seq);
   state_.copy.reset();
-  if (durable.copy_target) state_.copy = {durable.copy_target->seq, durable.copy_offset};
+  if (durable.copy_target) {
+    const Seq target_seq = durable.copy_target->seq;
+    state_.copy = {target_seq, durable.copy_offset,
+                   std::max(target_seq, durable.layers.copy_cut.GetCutSeq())};
+  }
   metadata_.UpdateCharge();
   transfer_.UpdateCopyGrowth();
   RefreshPrefix();

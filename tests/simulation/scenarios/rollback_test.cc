@@ -1,7 +1,9 @@
 // M5: a rollback removes a committed write whose acknowledgment has not reached the writer.
 
+#include "chunkserver/catch_up/peer_service.h"
 #include "chunkserver/peer_messages.h"
 #include "rpc/client_messages.h"
+#include "rpc/heartbeat_methods.h"
 #include "rpc/routing_methods.h"
 #include "rpc/snapshot_methods.h"
 #include "simulation/harness/clone_workload.h"
@@ -470,6 +472,165 @@ TEST_F(EarlierCutTest, OldPrimaryClonesNoEarlierCut) {
   EXPECT_EQ(replica_count, 0);
   EXPECT_TRUE(IsOk(cluster->RunTask(std::move(clone)).status()));
   WaitUntilHealthy();
+}
+
+// K1093. A lagging member copies a cut that the leader has not heard of, and its source stops.
+class CopiedCutTest : public ScenarioTest {
+ protected:
+  static constexpr size_t kCellCount = 64;  // Twice the size of a log.
+
+  enum class CopyStage : uint8_t { kWithinPass, kAfterPass };
+
+  void SetUp() override {
+    StartCluster({}, kCellCount, 256 * kKiB);
+    writer = &OpenClient(AccessMode::kWriter);
+    snapshots.emplace(*cluster, *volume);
+    ASSERT_TRUE(IsOk(cluster->RunTask(snapshots->CreateSnapshot()).status()));
+    primary = &FindPrimary();
+    current = FindBackups()[0];
+    lagging = FindBackups()[1];
+    simulation.RunFor(2s);
+    lagging->machine.LosePower();
+    WriteAllCells();
+  }
+
+  // `lagging` then copies before its start, and so is told no complete prefix (P1).
+  void StartEpochWithoutLaggingMember() {
+    for (Node* node : {primary, current}) node->machine.LosePower();
+    for (Node* node : {primary, current}) cluster->StartNode(*node);
+    WriteAllCells();
+    if (&FindPrimary() != primary) std::swap(primary, current);
+  }
+
+  void WriteAllCells() {
+    for (size_t cell = 0; cell < kCellCount; ++cell) {
+      ASSERT_TRUE(IsOk(cluster->RunTask(writer->Write({cell, cell + 1}))));
+    }
+  }
+
+  // M3. These messages would let the controller detect a rollback, or report the marker.
+  bool RevealsLogPosition(const NetworkPort& from, const NetworkPort& to,
+                          const Message& sent) const {
+    if (to.machine == lagging->GetName()) return GetEnvelope(sent).method_id == kPingMethodId;
+    return to.machine.starts_with("controller") &&
+           (from.machine == primary->GetName() || from.machine == current->GetName());
+  }
+
+  // Starts `lagging`, and blocks its copy at `stage`.
+  void CopyUntil(CopyStage stage) {
+    cluster->SetMessageFilter(
+        [this, stage, first_id = std::optional<SnapshotId>()](
+            const NetworkPort& from, const NetworkPort& to, const Message& sent) mutable {
+          bool is_dropped = RevealsLogPosition(from, to, sent);
+          if (const auto request = MatchMessage(sent, kReadImage)) {
+            if (!first_id) first_id = DecodeFrozenId(*request);
+            is_dropped = stage == CopyStage::kWithinPass ? request->body.range.offset > 0
+                                                         : DecodeFrozenId(*request) > *first_id;
+            is_copy_blocked |= is_dropped;
+          }
+          return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+        });
+    cluster->StartNode(*lagging);
+    ASSERT_TRUE(cluster->RunUntil([this] { return is_copy_blocked; }, 5s));
+    simulation.RunFor(100ms);
+  }
+
+  void InterruptCopyOfCut(CopyStage stage) {
+    simulation.RunFor(2s);
+    for (Node* node : {primary, current}) {
+      disks.emplace(node, node->machine.GetDrive().TakeSnapshot());
+    }
+    cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& sent) {
+      return MatchResponse(sent, kMarkSnapshots) ? FilterAction::kDrop : FilterAction::kDeliver;
+    });
+    creation = snapshots->CreateSnapshot();
+    simulation.RunFor(10ms);
+    CopyUntil(stage);
+    for (Node* node : {primary, current}) node->machine.LosePower();
+    cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& sent) {
+      return MatchMessage(sent, kMarkSnapshots) ? FilterAction::kDrop : FilterAction::kDeliver;
+    });
+  }
+
+  void RestartRolledBack(Node& node) {
+    node.ReplaceDisk(disks.at(&node));
+    cluster->GetReplicaMonitor().ForgetReplicas(ComputeNodeId(node.GetName()));
+    cluster->GetMonitor().ObserveRollback();
+    cluster->StartNode(node);
+  }
+
+  void CheckSnapshotOnAllReplicas() {
+    const Result<SnapshotId> id = cluster->RunTask(std::move(creation));
+    ASSERT_TRUE(IsOk(id.status()));
+    for (Node* node : {primary, lagging}) cluster->StartNode(*node);
+    simulation.RunFor(3s);
+    WaitUntilHealthy();
+    EXPECT_TRUE(IsOk(cluster->RunTask(snapshots->CheckSnapshot(*id))))
+        << cluster->GetVerdict().GetViolation();
+    CheckContents();
+  }
+
+  RecordedClient* writer = nullptr;
+  std::optional<SnapshotWorkload> snapshots;
+  Task<Result<SnapshotId>> creation;
+  Node* primary = nullptr;
+  Node* current = nullptr;
+  Node* lagging = nullptr;
+  std::map<Node*, DriveSnapshot> disks;
+  bool is_copy_blocked = false;
+};
+
+TEST_F(CopiedCutTest, MemberOfTheMergeAbortsItsCopy) {
+  InterruptCopyOfCut(CopyStage::kWithinPass);
+  RestartRolledBack(*current);
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer->Write({0, 1}))));
+  cluster->SetMessageFilter(nullptr);
+  CheckSnapshotOnAllReplicas();
+}
+
+TEST_F(CopiedCutTest, MergeWaitsForTheSourceOfAFrozenCut) {
+  InterruptCopyOfCut(CopyStage::kAfterPass);
+  RestartRolledBack(*current);
+  auto write = writer->Write({0, 1});
+  simulation.RunFor(5s);
+  cluster->StartNode(*primary);
+  ASSERT_TRUE(IsOk(cluster->RunTask(std::move(write))));
+  cluster->SetMessageFilter(nullptr);
+  CheckSnapshotOnAllReplicas();
+}
+
+TEST_F(CopiedCutTest, FrozenCutDelaysNoMergeWithoutARollback) {
+  InterruptCopyOfCut(CopyStage::kAfterPass);
+  cluster->StartNode(*current);
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer->Write({0, 1}))));
+  cluster->SetMessageFilter(nullptr);
+  CheckSnapshotOnAllReplicas();
+}
+
+TEST_F(CopiedCutTest, MemberOutsideTheMergeKeepsNoFrozenCut) {
+  StartEpochWithoutLaggingMember();
+  InterruptCopyOfCut(CopyStage::kAfterPass);
+  lagging->machine.LosePower();
+  for (Node* node : {primary, current}) RestartRolledBack(*node);
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer->Write({0, 1}))));
+  cluster->SetMessageFilter(nullptr);
+  CheckSnapshotOnAllReplicas();
+}
+
+// Its blocks pass the fork, but they are from the merged log.
+TEST_F(CopiedCutTest, CopyAfterTheForkResumesAfterARestart) {
+  StartEpochWithoutLaggingMember();
+  CopyUntil(CopyStage::kWithinPass);
+  lagging->machine.LosePower();
+  int begin_count = 0;
+  cluster->SetMessageFilter([&](const NetworkPort&, const NetworkPort&, const Message& sent) {
+    begin_count += MatchMessage(sent, kBeginCopy).has_value();
+    return FilterAction::kDeliver;
+  });
+  cluster->StartNode(*lagging);
+  CheckContents();
+  cluster->SetMessageFilter(nullptr);
+  EXPECT_EQ(begin_count, 0);
 }
 
 }  // namespace
