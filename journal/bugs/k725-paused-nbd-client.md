@@ -20,22 +20,23 @@ A takeover is now void if its client ends before it has read an acknowledgment (
 **Cost.** A writable connection's handshake starts a thread, which for a local TCP peer searches `/proc`. An idle program that another has overwritten must reconnect.
 No client can connect while no controller answers.
 
-**Tests.** `test_resumed_nbd_peer_overwrites_successor`, `test_earlier_client_never_overwrites_a_later_one`, `test_forked_jobs_overwrite_each_other` and
+**Tests.** `test_resumed_nbd_peer_overwrites_successor`, whose variant `shared-proxy` is expected to fail, `test_earlier_client_never_overwrites_a_later_one`, `test_forked_jobs_overwrite_each_other` and
 `test_nbd_exports_old_size_without_controller`.
 
 ## Two clients with one identity
 
-That fix left two clients behind one proxy, or on one remote host. They look like one client with two connections, but common clients do not use theirs that way:
-QEMU has one, `nbd-client` and `nbdcopy` open all before they write, and the jobs of fio are busy while the next one connects.
+That fix left two clients behind one proxy, or on one remote host. They look like one client with two connections.
 
-**Fix.** A TCP connection that was its peer's only one at its first write records what newer connections of that peer write. Its next request decides. After 5 s without a request in progress, it is an earlier client,
-and never overwrites those ranges. Otherwise all are one client for good. So is a connection that joins such a client, which covers the replacement of a lost one.
+**Failed attempt, undone.** It assumed that a client opens all its connections before it writes, or keeps them busy. A TCP connection that was its peer's only one at its first write,
+and had no request for 5 s while a newer one started to write, counted as an earlier client. That passed the variant `shared-proxy`. An independent test (model-run) then found:
 
-**Cost.** A client that adds its second connection later, and leaves its first idle for 5 s just then, gets `EPERM` on the first. The server cannot tell it from two clients, so it refuses. A Unix socket has no such rule.
+| ID | Result |
+| --- | --- |
+| [K1171](k1171-k1175-idle-nbd-connection-refused.md) | A client that replaced its lost connections got `EPERM` |
+| [K1175](k1171-k1175-idle-nbd-connection-refused.md) | So did fio with several jobs that pause |
+| K1172, now part of K725 | The paused client still overwrote its successor, in 10 of 10 runs, if the proxy had any other connection at its first write: a standby, or a reader that had since left |
 
-**Tests.** The variant `shared-proxy`, which was an expected failure, and `test_idle_connection_overwrites_others_of_its_client`.
-
-No simpler rule was found. None of these was built:
+So the rule refused ordinary use, and did not end the wrong answer. No timeout can, as the last two rows under [Left](#left) show. These other rules were not built:
 
 | Rule | What it refuses |
 | --- | --- |
@@ -52,7 +53,7 @@ The server receives the same bytes, from the same peer and at the same times, in
 | --- | --- |
 | A connects, and is paused before it sends its first write. B connects and writes. A resumes | A connects as a standby. B connects, writes and fails. A takes over |
 | A writes and is paused. B writes. A resumes, reconnects and sends its old write | A writes. B writes. A reconnects in order to take over again |
-| Behind one proxy: A writes and is paused, B connects and writes, and A resumes within 5 s | The second job of fio connects and writes between two requests of the first |
-| Behind one proxy: A has two connections and is paused, and B connects and writes | A client of three connections adds its third, or replaces one that it has given up |
+| Behind one proxy: A writes and is paused. B connects and writes. A resumes, after any time | The first job of fio writes and pauses. The second connects and writes. The first continues |
+| Behind one proxy: A and the standby B connect. A writes and is paused. B writes. A resumes | One client opens two connections, and writes through the first, the second, and later the first |
 
-`test_resumed_nbd_client_takes_over` shows the first two, as an expected failure. Only a new writer of the volume, such as a second `cleat nbd`, fences in all cases.
+`test_resumed_nbd_client_takes_over` shows the first two, and the variant `shared-proxy` the third, as expected failures. Only a new writer of the volume, such as a second `cleat nbd`, fences in all cases.

@@ -3,6 +3,7 @@
 #include <absl/strings/match.h>
 #include <bpf/libbpf.h>
 #include <fcntl.h>
+#include <sys/file.h>
 
 #include <cstdio>
 #include <filesystem>
@@ -10,11 +11,13 @@
 
 #include "guard/mount_table.h"
 #include "guard/query_client.h"
+#include "io/unique_fd.h"
 
 namespace cleat::guard {
 namespace {
 
 constexpr const char* kModuleListPath = "/sys/kernel/security/lsm";
+constexpr const char* kBpfMountPath = "/sys/fs/bpf";
 constexpr const char* kPinDirectory = "/sys/fs/bpf/cleat-guard";
 constexpr const char* kStagingDirectory = "/sys/fs/bpf/cleat-guard-staging";
 
@@ -41,6 +44,16 @@ Status CheckKernelSupport() {
     return {StatusCode::kNotFound, "the FUSE module is not loaded; run `modprobe fuse`"};
   }
   return {};
+}
+
+// Serializes changes of the pins until `lock` is closed. The lock is on their file system, so it
+// also covers containers that share it.
+Status LockPins(UniqueFd& lock) {
+  lock = UniqueFd(open(kBpfMountPath, O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock && errno == ENOENT) return {};  // No pin can exist.
+  if (lock && flock(lock.get(), LOCK_EX) == 0) return {};
+  const int error = errno;
+  return Status::FromErrno(error, fmt::format("cannot lock {}", kBpfMountPath));
 }
 
 Status CreateDirectory(const char* path) {
@@ -93,6 +106,8 @@ Status ExchangeHooks() {
 
 Status StartGuard() {
   CLEAT_RETURN_IF_ERROR(CheckKernelSupport());
+  UniqueFd lock;
+  CLEAT_RETURN_IF_ERROR(LockPins(lock));
   CLEAT_RETURN_IF_ERROR(RemoveDirectory(kStagingDirectory));
   const Status exchange_status = ExchangeHooks();
   const Status removal_status = RemoveDirectory(kStagingDirectory);
@@ -114,6 +129,8 @@ Status CheckNoMountExists() {
 }
 
 Status StopGuard() {
+  UniqueFd lock;
+  CLEAT_RETURN_IF_ERROR(LockPins(lock));
   CLEAT_RETURN_IF_ERROR(RemoveDirectory(kStagingDirectory));
   return RemoveDirectory(kPinDirectory);
 }

@@ -61,7 +61,7 @@ Task<std::shared_ptr<void>> ConnectionOrder::WaitForPredecessors(Connection& wri
     predecessor->is_superseded = true;
     if (predecessor->sender.IsRunning()) predecessor->stream.Disconnect();
   }
-  if (!std::exchange(writer.has_written, true)) ClassifyPeerAtFirstWrite(writer);
+  writer.has_written = true;
   std::shared_ptr<void> token;
   for (Connection* other : connections_) {
     if (other != &writer && (other->stream.IsTcp() || other->is_superseded)) {
@@ -79,14 +79,6 @@ Status ConnectionOrder::AdmitWrite(Connection& writer, ByteRange range) {
             "the write at offset {} may overlap a write of a later client; reconnect to take over",
             range.offset};
   }
-  if (writer.peer_kind == PeerKind::kSeveralClients &&
-      writer.newer_connection_ranges.Overlaps(range)) {
-    return {StatusCode::kFenced,
-            "the write at offset {} may overlap a write of a newer connection from {}, which took "
-            "over while this one was idle; reconnect, and open all connections before writing",
-            range.offset, writer.client.host};
-  }
-  RecordWriteInOlderConnections(writer, range);
   // The delayed first write of a client that has ended or was cut off does not take over.
   if (writer.client_epoch == 0 && !writer.is_superseded && !writer.stream.IsClosed()) {
     BeginTakeover(writer.client);
@@ -99,45 +91,6 @@ Status ConnectionOrder::AdmitWrite(Connection& writer, ByteRange range) {
     }
   }
   return {};
-}
-
-// A connection that replaces a lost one of several is marked by those that remain.
-void ConnectionOrder::ClassifyPeerAtFirstWrite(Connection& writer) {
-  for (Connection* other : connections_) {
-    if (other != &writer && other->is_receiving && other->client.Matches(writer.client) &&
-        (!other->has_written || other->peer_kind == PeerKind::kSeveralConnections)) {
-      writer.peer_kind = other->peer_kind = PeerKind::kSeveralConnections;
-    }
-  }
-}
-
-void ConnectionOrder::ClassifyPeerAtRequest(Connection& connection) {
-  if (connection.peer_kind != PeerKind::kUndecided ||
-      connection.newer_connection_ranges.IsEmpty()) {
-    return;
-  }
-  if (connection.active_request_count == 0 &&
-      clock_.Now() - connection.last_result_time >= kPredecessorTimeout) {
-    connection.peer_kind = PeerKind::kSeveralClients;
-    return;
-  }
-  for (auto entry = std::ranges::find(connections_, &connection); entry != connections_.end();
-       ++entry) {
-    if ((*entry)->peer_kind == PeerKind::kUndecided && (*entry)->client.Matches(connection.client))
-      (*entry)->peer_kind = PeerKind::kSeveralConnections;
-  }
-}
-
-// A write that can no longer be acknowledged excludes nobody.
-void ConnectionOrder::RecordWriteInOlderConnections(const Connection& writer, ByteRange range) {
-  for (Connection* older : connections_) {
-    if (older == &writer) break;
-    if (older->stream.IsTcp() && older->has_written &&
-        older->peer_kind != PeerKind::kSeveralConnections && older->client.Matches(writer.client) &&
-        !writer.stream.IsClosed()) {
-      InsertBounded(older->newer_connection_ranges, range);
-    }
-  }
 }
 
 bool ConnectionOrder::IsTakeoverVoid() const {

@@ -15,7 +15,7 @@
 namespace cleat::nbd {
 
 // Keeps a write that a client sent before it ended from overwriting a later write of another
-// connection. NBD has no client identity, so there are five rules:
+// connection. NBD has no client identity, so there are four rules:
 //  1. A write waits for the unread requests of connections that hung up earlier. They cannot be
 //     dropped, because NBD_CMD_DISC may follow them. It also waits for silent TCP peers.
 //  2. A connection that delays a write for kPredecessorTimeout is superseded: it may no longer
@@ -25,10 +25,6 @@ namespace cleat::nbd {
 //  4. A paused client cannot be told from an idle one. So a connection never overwrites what a
 //     client with a later first write has written, unless that client has ended without having
 //     read an acknowledgment.
-//  5. Clients behind one proxy or on one host have one identity, but a client with several
-//     connections opens them before it writes, or keeps them busy. So a TCP connection that was its
-//     peer's only one, and is idle for kPredecessorTimeout while a newer one starts to write, never
-//     overwrites what newer ones have written.
 // "Write" includes discards. Loop thread only.
 class ConnectionOrder {
  public:
@@ -42,9 +38,6 @@ class ConnectionOrder {
     std::weak_ptr<void> token;  // Expires when that write has a result.
   };
 
-  // Of rule 5.
-  enum class PeerKind : uint8_t { kUndecided, kSeveralConnections, kSeveralClients };
-
   struct Connection {
     // Returns the latest write that overlaps `range`, and that the peer is not known to outlive.
     std::optional<ForeignWrite> FindConflict(ByteRange range);
@@ -57,10 +50,6 @@ class ConnectionOrder {
     // These include all that later clients have written: the latest one, and the others.
     RangeSet latest_client_ranges;
     RangeSet successor_ranges;
-    PeerKind peer_kind = PeerKind::kUndecided;
-    RangeSet newer_connection_ranges;  // Of the same peer. Unused with kSeveralConnections.
-    size_t active_request_count = 0;
-    Instant last_result_time;
     bool is_receiving = true;
     bool has_written = false;
     bool is_superseded = false;
@@ -78,19 +67,10 @@ class ConnectionOrder {
     const auto entry = connections_.insert(connections_.end(), &connection);
     return absl::Cleanup([this, entry] { connections_.erase(entry); });
   }
-  // Call it once a request has arrived completely. Keep the result until the request has one.
-  [[nodiscard]] auto TrackRequest(Connection& connection) {
-    ClassifyPeerAtRequest(connection);
-    ++connection.active_request_count;
-    return absl::Cleanup([this, &connection] {
-      --connection.active_request_count;
-      connection.last_result_time = clock_.Now();
-    });
-  }
   // Await this right before a write of `writer` to `range` takes its position in the WriteOrder.
   // Keep the token until the write has a result.
   Task<std::shared_ptr<void>> WaitForPredecessors(Connection& writer, ByteRange range);
-  // Applies rules 4 and 5. Call it right before the write is issued to the volume.
+  // Applies rule 4. Call it right before the write is issued to the volume.
   Status AdmitWrite(Connection& writer, ByteRange range);
   bool HasUnconfirmedTakeover(const Connection& connection) const {
     return !is_takeover_confirmed_ && connection.client_epoch == latest_client_epoch_;
@@ -105,10 +85,6 @@ class ConnectionOrder {
  private:
   // Returns a connection for which `writer` must wait, or null.
   Connection* FindPredecessor(const Connection& writer, Instant arrival_time);
-
-  void ClassifyPeerAtFirstWrite(Connection& writer);
-  void ClassifyPeerAtRequest(Connection& connection);
-  void RecordWriteInOlderConnections(const Connection& writer, ByteRange range);
 
   bool IsTakeoverVoid() const;
   void BeginTakeover(const ClientIdentity& client);

@@ -139,7 +139,6 @@ Task<Status> Transmission::SkipPayload(uint64_t length) {
 // Every reply to a write means durable, so a flush and the FUA flag need no work.
 Task<> Transmission::Execute(Request request, Buffer payload, uint32_t payload_crc,
                              Semaphore::Permit permit, std::shared_ptr<void> /*write_token*/) {
-  const auto tracking = connection_order_.TrackRequest(connection_);
   Status status;
   Buffer reply_data;
   Semaphore::Permit bulk_read_permit;

@@ -33,3 +33,18 @@ def test_errors_name_the_missing_requirement():
     for message in ("needs root", "the BPF security module is not active", "needs securityfs",
                     "the guard is not active"):
         assert message in output
+
+
+def test_concurrent_commands_are_serialized():
+    """K1176: `start`, and then `stop`, runs while another `start` has its staging directory."""
+    script = '''cd /sys/fs/bpf; "$0" start || exit; hook_names=$(ls cleat-guard)
+        run_during_start() {
+          "$0" start &
+          until [ -d cleat-guard-staging ] || ! kill -0 $!; do sleep 0.01; done
+          "$0" "$1" && wait $!
+        }
+        run_during_start start && [ "$(ls cleat-guard)" = "$hook_names" ] &&
+          run_during_start stop && [ ! -e cleat-guard ] && [ ! -e cleat-guard-staging ]'''
+    status, _ = run_in_guest("bash", "-c", script, BUILD_DIRECTORY / "bin/cleat-guard",
+                             kernel_version="6.1")
+    assert status == 0

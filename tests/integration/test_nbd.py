@@ -241,9 +241,40 @@ def test_idle_connection_overwrites_others_of_its_client(shared_cluster: Cluster
             handles.append(server.connect())
             handles[1].pwrite(b"replaced", 0)
         handles[1].pwrite(b"newer", 0)
-        time.sleep(5.5)  # A peer's only connection would count as another client after 5 s.
+        time.sleep(5.5)  # Exceeds the server's timeout of 5 s for a silent connection.
         handles[0].pwrite(b"older", 0)
         assert handles[1].pread(5, 0) == b"older"
+
+
+@pytest.mark.parametrize("loss", ["one-before-first-write", "both"])
+def test_client_overwrites_after_replacing_lost_connections(shared_cluster: Cluster, volume: str,
+                                                            loss: str) -> None:
+    """K1171: the client replaces each lost connection at its next use."""
+    with serve_nbd(shared_cluster.config, volume, "--listen", "127.0.0.1:0",
+                   "--plaintext") as server:
+        handles = [server.connect(), server.connect()]
+        lost_indexes = [0, 1] if loss == "both" else [1]
+        for handle in handles if loss == "both" else []:
+            handle.pwrite(b"first", 0)
+        for index in lost_indexes:
+            with socket.socket(fileno=os.dup(handles[index].aio_get_fd())) as connection:
+                connection.shutdown(socket.SHUT_RDWR)
+        for index in (0, 1):
+            if index in lost_indexes:
+                handles[index] = server.connect()
+            handles[index].pwrite(b"newer", 0)
+        time.sleep(5.5)  # Exceeds the server's timeout of 5 s for a silent connection.
+        handles[0].pwrite(b"older", 0)
+        assert handles[1].pread(5, 0) == b"older"
+
+
+def test_fio_job_overwrites_after_pause(shared_cluster: Cluster, volume: str) -> None:
+    """K1175: the second job connects and writes while the first is idle between its two writes."""
+    with serve_nbd(shared_cluster.config, volume, "--listen", "127.0.0.1:0",
+                   "--plaintext") as server:
+        run_program("fio", "--ioengine=nbd", f"--uri={server.get_uri()}", "--rw=write", "--bs=4k",
+                    "--size=8k", "--name=first", "--thinktime=6s", "--name=second",
+                    "--startdelay=1")
 
 
 @pytest.mark.parametrize("transport", ["unix", "tcp"])

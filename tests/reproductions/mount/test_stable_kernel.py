@@ -56,6 +56,17 @@ for round in $(seq 5); do
 done
 report exited
 """
+CLOSED_RING_SOURCE = """
+import ctypes, fcntl, mmap, os, sys
+os.close(ctypes.CDLL(None).syscall(425, 1, ctypes.create_string_buffer(120)))  # io_uring_setup
+descriptor = os.open("/run/writer/table", int(sys.argv[1]))
+fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+for transfer in (os.pwritev, os.preadv):
+    try:
+        print(transfer(descriptor, [mmap.mmap(-1, 4096)], 0))
+    except OSError as error:
+        print(-error.errno)
+"""
 
 
 def run_script(script, kernel_version="6.1"):
@@ -200,6 +211,20 @@ def test_hidden_ring_misplaces_linked_transfer(variant):
     pairs = [result.split() for result in results[::2]]
     check_outcome(all(confirmed_bytes == position for confirmed_bytes, position in pairs),
                   f"expected equal confirmed bytes and positions for writes and reads; got {pairs}")
+
+
+def test_thread_with_closed_ring_is_refused():
+    """K1173: on a guarded mount without root, a process creates a ring and closes it. It then calls
+    pwritev(2) and preadv(2).
+
+    Trigger: fcntl(2) sets O_DIRECT. Control: open(2) sets it."""
+    open_flags = os.O_RDWR | os.O_CREAT | (os.O_DIRECT if IS_CONTROL else 0)
+    script = ("start_mount writer\n"
+              f"report $(/usr/bin/python3 -c {shlex.quote(CLOSED_RING_SOURCE)} {open_flags})\n")
+    [result] = run_script("cleat-guard start || exit\n" + make_user_script("nobody", script))
+    write_result, read_result = map(int, result.split())
+    check_outcome(write_result == read_result == 4096,
+                  f"expected 4096 from pwritev and preadv; got {write_result} and {read_result}")
 
 
 def test_killed_container_blocks_sync_on_stable_kernel():

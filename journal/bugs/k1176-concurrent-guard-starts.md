@@ -1,0 +1,14 @@
+# K1176: overlapping calls of `cleat-guard start` lost hooks
+
+**Found by** an independent test of the guard (model-run), on Linux 6.1.
+
+**Symptom.** After two overlapping starts, only some hooks were attached, although one call reported success. Without the hook that answers queries, every guarded mount [exited](k1130-mount-outlasts-guard.md).
+Without another one, `status` and the mounts accepted the incomplete guard. systemd serializes its own jobs, so it took a direct call.
+
+**Cause.** Both calls used one staging directory, and each removed the other's pins.
+
+**Fix.** `start` and `stop` hold an exclusive `flock` on `/sys/fs/bpf`. Unlike a file in `/run`, that is common to all containers that share the pins. The kernel releases it if the process is killed.
+
+**Cost.** A call waits, without a timeout, for any holder of that lock. Where the directory's mode is not systemd's 0700, that can be any user.
+
+**Test.** `test_concurrent_commands_are_serialized`, in a guest.
