@@ -11,16 +11,16 @@
 **Tests.** `SnapshotTest.CreationSurvivesTheTimeoutOfASnapshotThatItHasBarelyWaitedFor`, `LayerTest.CloneFindsTruncationWithinTheSummary`, and the expected failure `LayerTest.PowerLossKeepsNoOldSlot`.
 `StructureDamageTest` damages each kind of stored structure on all members in turn, with a scrub between them. It found nothing.
 
-## K1125: what remains (open, untraced)
+## K1125: the remaining seeds
 
-With these fixes and the stricter audit, 6 of the first 5,000 seeds failed. None showed a wrong answer.
+With these fixes and the stricter audit, 6 of the first 5,000 seeds failed, and three others had failed before. None showed a wrong answer. They were traced later.
 
-| Seed | Violation |
-| --- | --- |
-| 2706, 4256 | A snapshot is not listed, although no plan named it. In 2706, two disks were wiped 0.3 s after its creation, and an older backup was restored before the forced recovery, so probably no record of it survived |
-| 2803 | After read errors and a restore, the status advises emptying an intact drive |
-| 3673 | A clone that has lost two members is never recovered |
-| 4785 | After read errors, an image keeps 368 KiB, which is more than two slots for each written block |
-| 4989 | A learner is given up for records that a rollback has removed, although no disk was rolled back |
-
-Before the fixes, one seed also broke the monitor's rule on stable records, at the second forced recovery from a copying survivor. Another reached `merge_lacked_acknowledged_record` after read errors alone.
+| Seeds | Violation | At fault | See |
+| --- | --- | --- | --- |
+| 7289 | A replica treats a `seq` as stable that no two members have held | The simulator | [K1200](k1200-k1201-simulated-forced-recoveries.md) |
+| 3673, 8233 | A clone that has lost two members is never recovered | The simulator | [K1201](k1200-k1201-simulated-forced-recoveries.md) |
+| 2803 | After a restore, the status advises emptying an intact drive | The product | [K1202](k1202-unassigned-clone-retained.md) |
+| 2706, 4256 | A snapshot is not listed, although no plan named it | The product | [K1203](k1203-unlisted-lost-snapshot.md) |
+| 4989 | A learner is given up, although no disk was rolled back | The product | [K1204](k1204-learner-retired-without-rollback.md) |
+| 4785 | After read errors, an image has more than two slots for each written block | The product | [K1205](k1205-holes-copied-as-data.md) |
+| 9401 | `merge_lacked_acknowledged_record` is reached after read errors alone | Not traced | On `c318a2ad`, an unreadable record also counted as that path. It now has its own, and the seed passes |

@@ -54,7 +54,7 @@ struct NodeSession {
   absl::btree_map<ChunkId, ReplicaId> unassigned_replicas;
   bool is_replica_list_truncated = false;
   // The last records of the `unassigned_replicas` that have not served since the restore. One that
-  // the node has lost is empty.
+  // the node lacks has only the replica's sealed epoch.
   absl::btree_map<ChunkId, ChunkRecord> records_before_restore;
 
   // Whether `unassigned_replicas` would have `chunk`. A truncated list has the lowest chunks.

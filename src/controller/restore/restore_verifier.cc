@@ -203,7 +203,8 @@ void RestoreVerifier::AddUnassignedReplica(NodeState& node,
   if (id.volume.value >= restore_version) return;
   const Result<std::vector<ChunkRecord>> decoded = DecodeChunkRecords(replica.last_record());
   const bool has_record = decoded.ok() && decoded->size() == 1 && decoded->front().chunk == id;
-  const ChunkRecord record = has_record ? decoded->front() : ChunkRecord();
+  const ChunkRecord record =
+      has_record ? decoded->front() : ChunkRecord{.epoch = replica.sealed_epoch()};
   AddEvidence(id, record);
   // A replica that was never sealed has no writes.
   const bool is_from_before_restore =

@@ -90,6 +90,11 @@ bool IsRolledBackAcrossRestore(const ClusterState& state, const NodeState& node)
 bool IsReplicaExplained(const ClusterState& state, const ChunkState& chunk, ReplicaId replica,
                         const ChunkRecord& last_record) {
   if (NamesReplica(chunk.record, replica)) return true;
+  // X13. No primary has had a clone's kCloneEpoch, and a cloned member began with the same
+  // contents.
+  if (last_record.version == 0 && last_record.epoch == kCloneEpoch) {
+    return std::ranges::any_of(chunk.record.replicas, &ReplicaRecord::IsCloned);
+  }
   return NamesReplica(last_record, replica) &&
          std::ranges::any_of(std::span(chunk.record.replicas).first(kReplicaCount),
                              [&](const ReplicaRecord& member) {

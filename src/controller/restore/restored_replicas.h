@@ -19,7 +19,8 @@ bool IsFirstReportStored(const ClusterState& state, const NodeState& node);
 bool MayHoldUnverifiedReplicas(ClusterState& state, const NodeState& node);
 
 // Whether the record of the verified `chunk` shows that its history includes that of a replica from
-// before the restore. `last_record` last assigned that replica, and is empty if that is unknown.
+// before the restore. `last_record` last assigned that replica. If that is unknown, it has only the
+// replica's sealed epoch.
 bool IsReplicaExplained(const ClusterState& state, const ChunkState& chunk, ReplicaId replica,
                         const ChunkRecord& last_record);
 // Adds the replicas that `chunk` explains, and that have taken no part in its first recovery, to

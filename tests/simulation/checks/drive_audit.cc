@@ -85,7 +85,9 @@ void AuditSurvivor(Cluster& cluster, CheckedVolume& volume, const ChunkRecord& r
   StoredReplica& replica = **opened;
   const ReplicaState state = replica.GetState();
   SurvivorContents contents = {.has_copied_blocks = state.image_valid_at > state.checkpoint_seq};
-  Seq last_seq = std::max(state.image_valid_at, state.floor.seq);
+  // F3. A copied layer may end above `image_valid_at`, and no new record reuses its seq values.
+  const Seq copied_seq = std::max({state.image_valid_at, state.copied_seq, state.last_cut_seq});
+  Seq last_seq = std::max(copied_seq, state.floor.seq);
   for (const LogRun& run : replica.GetRecordLog().ListRecords()) {
     for (Seq seq = run.first_seq; seq <= run.last_seq; ++seq) {
       const RecordHeader header = *replica.GetRecordLog().FindHeader(run.epoch, seq);
@@ -100,7 +102,8 @@ void AuditSurvivor(Cluster& cluster, CheckedVolume& volume, const ChunkRecord& r
   if (record.chunk.volume == volume.id) RecordSurvivor(cluster, volume, record, node, contents);
   cluster.GetMonitor().ObserveForcedRecovery(record.chunk, record.epoch);
   cluster.GetReplicaMonitor().ObserveForcedRecovery(
-      record.chunk, record.epoch, contents.has_copied_blocks ? last_seq : state.contiguous_seq);
+      record.chunk, record.epoch,
+      copied_seq > state.checkpoint_seq ? last_seq : state.contiguous_seq);
 }
 
 // The loss of the whole chunk is accepted only after the loss of two members beside a lagging one,

@@ -40,19 +40,19 @@ Task<> CloneWorkload::RunOperations() {
   }
 }
 
-Task<> CloneWorkload::ForceRecoveries() {
+Task<> CloneWorkload::ForceRecoveries(std::set<std::string>& source_names) {
   for (;;) {
     co_await cluster_.GetSimulation().Sleep(300ms);
     const auto list = co_await cluster_.GetAdministrator().Call(kListVolumes, {});
     if (!list.ok()) continue;
     for (const proto::VolumeSummary& volume : list->volumes()) {
       if (volume.volume_id() != volume_.id.value)
-        std::ignore = co_await ForceRecovery(volume.name());
+        std::ignore = co_await ForceRecovery(volume.name(), source_names);
     }
   }
 }
 
-Task<Status> CloneWorkload::ForceRecovery(std::string name) {
+Task<Status> CloneWorkload::ForceRecovery(std::string name, std::set<std::string>& source_names) {
   Administrator& administrator = cluster_.GetAdministrator();
   proto::ForceRecoveryRequest request;
   request.set_name(name);
@@ -62,6 +62,7 @@ Task<Status> CloneWorkload::ForceRecovery(std::string name) {
   *request.mutable_accepted_snapshot_ids() = plan.lost_snapshot_ids();
   for (const auto& chunk : plan.chunks()) {
     request.add_chunk_indexes(chunk.index());
+    source_names.insert(chunk.source());
     if (!chunk.blocking_node().empty()) request.add_discarded_nodes(chunk.blocking_node());
     if (!chunk.source().empty() && !chunk.may_tear_writes()) continue;
     // The operator deletes a clone that the plan shows to be lost.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "simulation/harness/snapshot_workload.h"
 
@@ -25,8 +26,9 @@ class CloneWorkload {
   void Stop() { is_stopped_ = true; }
 
   // As an operator, forces the recovery of each clone that lists one. Call after Stop: every member
-  // then has all writes, so a source with complete data must lose none. Never completes.
-  Task<> ForceRecoveries();
+  // then has all writes, so a source with complete data must lose none. Adds the node of each
+  // listed source to `source_names`. Never completes.
+  Task<> ForceRecoveries(std::set<std::string>& source_names);
 
   // SnapshotWorkload has checked the snapshot.
   Task<Result<Clone*>> CloneSnapshot(SnapshotId id);
@@ -41,7 +43,7 @@ class CloneWorkload {
 
  private:
   std::string DrawName();
-  Task<Status> ForceRecovery(std::string name);
+  Task<Status> ForceRecovery(std::string name, std::set<std::string>& source_names);
   Task<Result<Clone*>> CreateClone(std::string volume_name, std::string snapshot_name,
                                    std::string name, std::vector<std::string> regions);
   ByteRange GetRegionRange(const Clone& clone, size_t index) const;

@@ -155,7 +155,7 @@ class SeedRun {
     CLEAT_RETURN_IF_ERROR(WaitForTask(clone_operations_, "the last operation on a clone"));
     CLEAT_RETURN_IF_ERROR(WaitUntilHealthy());
     std::ignore = RunFor(1s);
-    clone_recoveries_ = clones_->ForceRecoveries();
+    clone_recoveries_ = clones_->ForceRecoveries(faults_->recovery_sources);
     return {};
   }
 

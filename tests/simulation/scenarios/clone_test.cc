@@ -218,6 +218,33 @@ TEST_F(CloneTest, RestoreKeepsACloneThatWasUnfinishedInTheBackup) {
   CheckClones();
 }
 
+// K1202. A node creates the clone's replicas, and leaves the source before the clone has members.
+TEST_F(CloneTest, RestoreRetainsNoClonedReplicaThatWasNeverAssigned) {
+  Node& former_member = *FindBackups()[0];
+  cluster->AddChunkserver(/*rack_index=*/kReplicaCount);
+  Task<Result<Clone*>> creation = StartUnfinishedClone({&former_member});
+  ASSERT_TRUE(IsOk(
+      cluster->RunTask(GetAdministrator().SetDraining(former_member.GetName(), true)).status()));
+  simulation.RunFor(5s);
+  ASSERT_EQ(std::ranges::count(FindMembers(), &former_member), 0);
+  former_member.machine.LosePower();
+  cluster->SetMessageFilter(nullptr);
+  ChangeClone(**cluster->RunTask(std::move(creation)));
+  const auto count_images = [&] {
+    return std::ranges::count_if(former_member.machine.GetDrive().ListFileNames(),
+                                 [](const auto& name) { return name.ends_with(".image"); });
+  };
+  ASSERT_GT(count_images(), 0);
+
+  RestoreMetadata(*cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {})));
+  cluster->StartNode(former_member);
+  simulation.RunFor(20s);
+  const auto status = cluster->RunTask(GetAdministrator().Call(kGetClusterStatus, {}));
+  EXPECT_EQ(status->DebugString().find("too late"), std::string::npos) << status->DebugString();
+  EXPECT_EQ(count_images(), 0);
+  CheckClones();
+}
+
 TEST_F(CloneTest, RestoredCloneThatNeverFinishedServesNoZeros) {
   Task<Result<Clone*>> creation = StartUnfinishedClone();
   RestoreMetadata(*cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {})));

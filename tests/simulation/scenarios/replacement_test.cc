@@ -1,3 +1,5 @@
+#include "chunkserver/peer_messages.h"
+#include "simulation/harness/message_decoding.h"
 #include "simulation/harness/workload.h"
 #include "simulation/scenarios/scenario_test.h"
 
@@ -38,6 +40,59 @@ class ReplacementTest : public ScenarioTest {
   std::optional<Workload> workload;
   std::vector<Node*> original_members;
 };
+
+// K1204. The learner copies a checkpoint in an epoch that no backup starts. The next merge relies
+// on the writer, and has the same records above a lower checkpoint.
+TEST_F(ReplacementTest, DISABLED_LearnerKeepsItsCopyFromAnEpochThatNeverServed) {
+  StartCluster({.chunkserver_count = 4, .rack_count = 4}, /*cell_count=*/4);
+  RecordedClient& writer = OpenClient(AccessMode::kWriter);
+  const std::vector<Node*> members = FindMembers();
+  const std::vector<Node*> restarted = {&FindPrimary(), FindBackups()[0]};
+  Node& successor = *FindBackups()[1];
+  bool is_copy_allowed = false;
+  bool has_learner_started = false;
+  cluster->SetMessageFilter(
+      [&](const NetworkPort& from, const NetworkPort& to, const Message& message) {
+        const auto is_member = [&](const NetworkPort& port) {
+          return std::ranges::count(members, cluster->FindNode(port.machine)) > 0;
+        };
+        if (const auto status = MatchMessage(message, kStatus); status && !is_member(from)) {
+          has_learner_started |= status->body.started_epoch != 0;
+        }
+        const bool is_dropped = MatchMessage(message, kStart) && is_member(to) == is_copy_allowed;
+        return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+      });
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 4}))));
+  simulation.RunFor(5s);
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({0, 1}))));
+  Task<ChunkRecord> change = cluster->WaitForChunkRecord();
+  ASSERT_TRUE(IsOk(
+      cluster->RunTask(GetAdministrator().SetDraining(restarted[1]->GetName(), true)).status()));
+  simulation.RunFor(200ms);
+  ASSERT_TRUE(change.IsDone());
+  const ChunkRecord record = change.TakeResult();
+  ASSERT_TRUE(record.HasLearner());
+
+  is_copy_allowed = true;
+  for (Node* node : restarted) {
+    node->machine.LosePower();
+    cluster->StartNode(*node);
+  }
+  ASSERT_TRUE(cluster->RunUntil([&] { return has_learner_started; }, 10s));
+  ASSERT_EQ(&FindPrimary(), &successor);
+  successor.machine.LosePower();
+  cluster->SetMessageFilter(nullptr);
+  ChunkRecord latest = record;
+  const Task<> observer = [](Cluster& observed, ChunkRecord& result) -> Task<> {
+    while (true) result = co_await observed.WaitForChunkRecord();
+  }(*cluster, latest);
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({1, 2}))));
+  cluster->StartNode(successor);
+  simulation.RunFor(30s);
+  const ReplicaId learner_id = record.replicas[kLearnerIndex].id;
+  EXPECT_EQ(std::ranges::count(latest.replicas, learner_id, &ReplicaRecord::id), 1)
+      << "the learner was replaced";
+}
 
 TEST_F(ReplacementTest, WritesSurviveDrainOfEveryMember) {
   ReplaceEveryMember(6, [&](Node& node) {

@@ -241,6 +241,30 @@ TEST_F(SnapshotTest, ForcedRecoveryDeletesTheSnapshotsThatTheSurvivorLacks) {
   CheckSnapshots();
 }
 
+// K1203. Neither the restored metadata nor the survivor has a record of the snapshot.
+TEST_F(SnapshotTest, DISABLED_ForcedRecoveryListsALostSnapshotFromAfterTheBackup) {
+  const auto backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
+  WriteCells();
+  const std::vector<Node*> lost_nodes = {&FindPrimary(), FindBackups()[0]};
+  FindBackups()[1]->machine.CrashProcesses();
+  const SnapshotId lost_id = WriteAndCreateSnapshot();
+  for (Node* node : lost_nodes) {
+    node->machine.LosePower();
+    node->ReplaceDisk();
+  }
+  for (Node* node : cluster->ListNodes(NodeKind::kChunkserver)) cluster->StartNode(*node);
+  simulation.RunFor(12s);
+  ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().RestoreMetadata(*backup, 1))));
+  simulation.RunFor(30s);
+  proto::ForceRecoveryRequest request;
+  request.set_name(volume->name);
+  const auto plan = cluster->RunTask(GetAdministrator().Call(kForceRecovery, request));
+  ASSERT_TRUE(IsOk(plan.status()));
+  ASSERT_EQ(plan->chunks_size(), 2);
+  EXPECT_EQ(std::ranges::count(plan->lost_snapshot_ids(), lost_id), 1)
+      << "the plan omits the lost snapshot";
+}
+
 // The parameter is whether the backup lists the snapshot.
 class LostSnapshotTest : public SnapshotTest, public testing::WithParamInterface<bool> {};
 

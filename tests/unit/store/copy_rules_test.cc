@@ -45,6 +45,25 @@ TEST_F(CopyRulesTest, RepairFromBeforeTheCheckpointIsRefused) {
   EXPECT_EQ(Read({0, 5}), "later");
 }
 
+// K1205. The source cannot read its table page for the scan, and can for the blocks.
+TEST_F(CopyRulesTest, DISABLED_BriefReadErrorOfTheSourceCopiesNoHoleAsData) {
+  bool has_read_failed = false;
+  for (Duration duration = 10us; duration < 10ms; duration += 10us) {
+    Restart();  // Empties the cache.
+    double& probability = store_.GetDrive().GetOptions().read_error_probability;
+    probability = 1;
+    Task<Result<ImageBlocks>> read =
+        replica_->GetBlockTransfer().ReadImage(kWholeChunk, /*changed_after=*/0, kMiB);
+    simulation_.RunFor(duration);
+    probability = 0;
+    const Result<ImageBlocks> blocks = simulation_.RunUntilDone(read);
+    has_read_failed = !blocks.ok();
+    if (has_read_failed) break;
+    ASSERT_LT(blocks->encoded.size(), 2 * kBlockBytes) << "holes are copied as data";
+  }
+  EXPECT_TRUE(has_read_failed);
+}
+
 TEST_F(CopyRulesTest, CopyResumesAtTheFirstRangeThatItLacks) {
   BeginCopy();
   EXPECT_OK(Await(target_->GetBlockTransfer().WriteImage(ReadBlocks({kGiB, kGiB}))));

@@ -1,0 +1,14 @@
+# K1202: A restore retained a clone's replica that had never been a member
+
+**Found by** the simulator, in seed 2803 with `--faults clones`.
+
+**Symptom.** After a metadata restore, the status said that a node had started too late and might have lost writes, and advised emptying its intact drive. The node kept the replica, and could get no other of that chunk.
+
+**Cause.** The node had created a replica for a clone (X13), and left the source chunk before the clone got its members. So no chunk record ever named that replica. A restore retains an unassigned replica
+that no record explains, unless it was never sealed. But a cloned replica begins with the sealed epoch 1.
+
+**Fix.** A replica without a record that has sealed only epoch 1 is explained if the verified chunk has a cloned member. No primary has had that epoch, and that member began with the same contents.
+
+**Limit.** Without a cloned member, the replica is still retained, as it could have the only copy of the clone's base. That is so after a forced recovery, and if all three members were replaced before the node returned.
+
+**Test.** `CloneTest.RestoreRetainsNoClonedReplicaThatWasNeverAssigned` fails without the fix.
