@@ -17,3 +17,4 @@
 **K1051, a cost of this fix,** was found by an independent test of it (model-run). With 15 to 20% loss on the writer's own link, 7 of 7 runs had a handover, against 0 of 5 before, and each restarts the transfer.
 The longest write of 2 to 4 MiB took 13 to 27 s, against 11 to 15 s. The fix stays, because a lossy primary left such writes unanswered.
 From its one connection, the writer cannot tell which end loses the packets. Only a transfer to another member shows that, and the handover is that transfer. `test_lossy_writer_causes_handover` is the expected failure.
+It showed the bug in 10 of 10 runs on a busy machine. Its mark is `intermittent`, because the packet loss is random, and a handover needs repeated TCP timeouts.

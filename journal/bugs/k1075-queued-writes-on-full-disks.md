@@ -23,4 +23,5 @@ That assumed one writer with 32 MiB. The queue's last reserve, which is meant fo
 | Journaling a deletion before those appends | A crash would no longer keep a prefix of the changes. The appends would still wait if the deletion freed too little |
 
 **Tests.** `FileSystemTest.LargeSerialWritesFitTheReserveOfFullDisks` accepts 48 MiB without the fix. The finder's reproduction of K1075 is not in the suite: it hung in 4 of the finder's 18 runs, but in none of 7 later runs without the fix, and none of 13 with it.
-`test_several_mounts_hang_full_cluster` is an expected failure.
+`test_several_mounts_hang_full_cluster` is an expected failure. It showed the bug in 10 of 10 runs on a busy machine. Its mark is `intermittent`, because the hang depends on how many writes
+are queued at the moment when the disks fill up: in one of those runs, one mount's `dd` and `rm` both returned.

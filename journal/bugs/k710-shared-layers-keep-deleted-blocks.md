@@ -13,4 +13,4 @@ would merge new blocks into the same slots. No state entry changes.
 
 **Cost.** A pass in the background after layers have changed. It reads the tables of a shared layer and of its viewers once for each deletion that can free more. It first [blocked their clones](k931-k932-shared-layer-reclaimer.md).
 
-**Tests.** `LayerTest.BlocksThatNoSharerReachesAreFreed`, `test_refreshed_clone_frees_unused_blocks`.
+**Tests.** `SharedLayerTest.BlocksThatNoSharerReachesAreFreed`, `test_refreshed_clone_frees_unused_blocks`.

@@ -11,4 +11,4 @@
 
 **After a restart** the size was too high until the pass had been repeated, and storing the amount would change the log's format. A start now bounds it by the file's allocated size, which exceeds the data only by the tables and summaries. That costs one `statx` for each shared file.
 
-**Tests.** `LayerTest.ClonesNeitherAwaitNorStarveTheFreeingOfASharedLayer`, `LayerTest.BlocksThatNoSharerReachesAreFreed`.
+**Tests.** `LayerTest.ClonesNeitherAwaitNorStarveTheFreeingOfASharedLayer`, `SharedLayerTest.BlocksThatNoSharerReachesAreFreed`.

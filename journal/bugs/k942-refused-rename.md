@@ -11,4 +11,5 @@
 **Left (K1132).** The first such call still delays the reader's opens of files that have grown, by 2.4 s in one run. A raise of a size waits for any reload, and this one takes two timeouts.
 No fix was built. A shorter timeout would give up children that wait behind an ordinary lookup, and so give `ESTALE`. Raising sizes beside the reload of another inode needs a lock for each inode, in the code whose races have given stale sizes and modes.
 
-**Tests.** `test_refused_rename_deadlocks_reader`, and the expected failure `test_refused_rename_delays_other_opens`.
+**Tests.** `test_refused_rename_deadlocks_reader`, and the expected failure `test_refused_rename_delays_other_opens`. The latter showed a delay of 2.4 s in 10 of 10 runs on a busy machine.
+Its mark is `intermittent`, because a read of the grown file must start during the reload, and nothing orders the two: an `fsync` of 2 s on the writer would make it miss.

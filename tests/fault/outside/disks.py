@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import Iterator
 
 from harness.command import run_program
+from harness.tmpfs import shrink_to_used_size
 
 BLOCK_BYTES = 4096
 IMAGE_BYTES = (20 << 30) + (20 << 20) + BLOCK_BYTES
@@ -95,11 +96,6 @@ def fill_file_system(directory: Path) -> Iterator[None]:
     """Shrink the directory's own file system to what it holds."""
     assert directory.is_mount(), f"{directory} shares its file system"
     usage = shutil.disk_usage(directory)
-    slack_bytes = 0
-    # The kernel refuses a size below the usage, which may grow meanwhile.
-    while run_program("mount", "-o", f"remount,size={usage.used + slack_bytes}", directory,
-                      check=False).returncode != 0:
-        slack_bytes += 1 << 20
-        assert slack_bytes < 1 << 30, f"cannot shrink {directory}"
+    shrink_to_used_size(directory)
     yield
     run_program("mount", "-o", f"remount,size={usage.total}", directory)

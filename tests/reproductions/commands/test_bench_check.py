@@ -76,8 +76,9 @@ def test_bench_overwrites_clone():
 
 def test_delayed_bench_overwrites_data_of_open_writer():
     """K1030: a volume was benchmarked, and a writer opens it. The link between a second `bench` and
-    the controller fails just before its open. The writer then replaces the marker, and the link
-    returns. Control: the link fails before `bench` starts."""
+    the controller fails just before its open, unless `bench` has already refused the volume
+    because the marker's writer epoch is outdated (K1081). The writer then replaces the marker, and
+    the link returns. Control: the link fails before `bench` starts."""
     cluster = start_cluster("--plaintext", "--controllers", "1")
     cluster.create_volume()
     cluster.run(*BENCH_ARGUMENTS)

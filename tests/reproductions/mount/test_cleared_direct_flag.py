@@ -6,6 +6,7 @@ import fcntl
 import mmap
 import os
 import threading
+from pathlib import Path
 
 import pytest
 
@@ -16,6 +17,7 @@ from testbed.mounts import (create_file_system, start_mount, start_reader,
                             wait_until_blocked_on_mount, write_and_sync)
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import pause_processes, resume_processes, start_thread
+from testbed.timing import poll_until
 
 PAGE_OFFSET = 8192
 
@@ -135,5 +137,53 @@ def test_pending_write_is_read_from_page_cache():
     concurrent.futures.wait([read], timeout=10)
     resume_processes([mount.pid])
     assert write.exception().errno == errno.EINVAL
+    check_outcome(read.result() in (b"oooo", None),
+                  f"expected b'oooo' or EINVAL; got {read.result()}")
+
+
+def map_fuse_buffer(cluster):
+    """Return 4 KiB of b"N", and the FUSE server that the first access to them waits for."""
+    (cluster.root / "source").write_bytes(b"N" * 4096)
+    path = cluster.root / "fuse-source"
+    path.touch()
+    server = cluster.spawn_process("nbdfuse", path, "--command", "nbdkit", "-s", "file",
+                                   cluster.root / "source")
+    server.wait_until_ready(lambda: path.stat().st_size)
+    with open_descriptor(path, os.O_RDONLY) as source:
+        return mmap.mmap(source, 4096, mmap.MAP_PRIVATE, mmap.PROT_READ), server
+
+
+def is_blocked_in_page_fault(descriptor):
+    """Whether a thread of this process waits for a page during a system call on `descriptor`."""
+    return any((task / "syscall").read_text().split()[1:2] == [hex(descriptor)]
+               and (task / "wchan").read_text().startswith("folio_wait_bit")
+               for task in Path("/proc/self/task").iterdir())
+
+
+def test_pending_write_is_read_from_page_cache_of_reader():
+    """K855: the same on a reader, which refuses the write. The write first asks for an extended
+    attribute, so the reader is paused later, during a page fault in the write's buffer.
+    Control: the write has ended before the read."""
+    cluster = start_cluster()
+    create_file_system(cluster)
+    write_and_sync(start_mount(cluster, "writer")[0] / "table", b"o" * 16384)
+    path, mount = start_reader(cluster, has_passthrough=False)
+    buffer, buffer_server = map_fuse_buffer(cluster)
+    descriptor = os.open(path / "table", os.O_RDWR | os.O_DIRECT)
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
+    pool = concurrent.futures.ThreadPoolExecutor()
+    pause_processes([buffer_server.pid])
+    write = pool.submit(os.pwrite, descriptor, buffer, 0)
+    assert poll_until(lambda: is_blocked_in_page_fault(descriptor))
+    pause_processes([] if IS_CONTROL else [mount.pid])
+    resume_processes([buffer_server.pid])
+    if IS_CONTROL:
+        concurrent.futures.wait([write])
+    else:
+        wait_until_blocked_on_mount(os.getpid())
+    read = pool.submit(try_transfer, lambda: send_to_memory_file(descriptor, 0))
+    concurrent.futures.wait([read], timeout=10)
+    resume_processes([mount.pid])
+    assert write.exception().errno == errno.EROFS
     check_outcome(read.result() in (b"oooo", None),
                   f"expected b'oooo' or EINVAL; got {read.result()}")

@@ -1,10 +1,10 @@
 """A snapshot whose cut cannot be checkpointed, because the disks have filled up."""
 
-import shutil
 import threading
 import time
 
-from harness.command import CLEAT, run_program
+from harness.command import CLEAT
+from harness.tmpfs import shrink_to_used_size
 from testbed.client import Volume, fill_range, make_page
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.conditions import wait_for_empty_logs
@@ -38,8 +38,7 @@ def fill_disks_after_snapshot():
     if not IS_CONTROL:
         cluster.run("snapshot", "create", "db", "nightly")
     for mount_point in mount_points:
-        used_bytes = shutil.disk_usage(mount_point).used
-        run_program("mount", "-o", f"remount,size={used_bytes}", mount_point)
+        shrink_to_used_size(mount_point)
     time.sleep(2)
     stopping.set()
     return cluster, writer

@@ -84,6 +84,7 @@ class FaultContext {
   Node* audited_node = nullptr;  // Set by a fault to request AuditImages, which resets it.
   // A restore of the metadata. RepairAll does not cancel it, because it must be finished.
   Task<> restore;
+  Duration restore_end_time{};  // Valid if `restore` is done.
   bool has_second_restore = false;
 
  private:

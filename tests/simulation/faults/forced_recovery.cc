@@ -210,6 +210,26 @@ void AcceptSnapshotLoss(FaultContext& context, const proto::ForcedRecoveryPlan& 
   }
 }
 
+// Whether the running writer is the witness of a chunk that a forced merge would include. After a
+// restore, it is none until it has written to that chunk (K651).
+Task<bool> IsWriterAWitness(FaultContext& context) {
+  if (context.workload.FindWriter() == nullptr || context.workload.HasLostLastWriter())
+    co_return false;
+  if (!context.restore.IsDone()) co_return true;
+  proto::ForceRecoveryRequest request;
+  request.set_name(context.volume.name);
+  const auto plan = co_await context.cluster.GetAdministrator().Call(kForceMerge, request);
+  if (!plan.ok()) co_return true;  // The caller asks again.
+  const RecordedClient* writer = context.workload.FindWriter();
+  if (writer == nullptr) co_return false;
+  for (const auto& chunk : plan->chunks()) {
+    if (!writer->HasWrittenSince(chunk.index(), context.restore_end_time)) continue;
+    CLEAT_COVER("writer_required_as_witness_after_restore");
+    co_return true;
+  }
+  co_return false;
+}
+
 }  // namespace
 
 Task<> LoseTwoNodes(FaultContext& context) {
@@ -247,12 +267,10 @@ Task<> AbandonLostWitnesses(FaultContext& context) {
     const auto status = co_await context.cluster.GetAdministrator().Call(kGetClusterStatus, {});
     const std::string text = status.ok() ? status->DebugString() : "";
     if (std::smatch match; std::regex_search(text, match, advice)) {
-      // A running writer is a witness, so the chunk must serve without a command. After a restore,
-      // it is none until it has written there (K651).
-      const bool has_witness = match[1] == context.volume.name && !context.restore.IsDone() &&
-                               context.workload.FindWriter() != nullptr &&
-                               !context.workload.HasLostLastWriter();
-      if (has_witness) continue;
+      // A chunk with a witness must serve without a command.
+      if (match[1] == context.volume.name) {
+        if (co_await IsWriterAWitness(context)) continue;
+      }
       CLEAT_COVER("operator_abandoned_witness");
       std::ignore = co_await AbandonLostMembers(context, match[1]);
     }

@@ -47,6 +47,7 @@ Task<> RestoreUntilDone(FaultContext& context, proto::BackupPage backup) {
   const Status status = co_await administrator.RestoreMetadata(
       std::move(backup), context.random.DrawBits() | 1, kOperationTimeout);
   if (!status.ok()) context.cluster.GetVerdict().ReportViolation("restore: {}", status);
+  context.restore_end_time = context.simulation.GetTime();
 }
 
 }  // namespace

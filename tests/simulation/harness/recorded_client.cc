@@ -116,6 +116,11 @@ Duration RecordedClient::GetOldestWriteAge(uint64_t chunk_index) const {
   return {};
 }
 
+bool RecordedClient::HasWrittenSince(uint64_t chunk_index, Duration time) const {
+  const auto entry = last_write_times_.find(chunk_index);
+  return entry != last_write_times_.end() && entry->second > time;
+}
+
 Task<Status> RecordedClient::Submit(CellSpan span, Buffer data, Duration timeout,
                                     WriteOptions options) {
   const RequestId id = handle_->GetNextRequestId();
@@ -168,7 +173,13 @@ Status RecordedClient::RecordOutcome(RequestId id, Status status) {
 }
 
 void RecordedClient::ResolveWrite(RequestId id, const Status& status) {
-  unresolved_writes_.erase(id);
+  const auto write = unresolved_writes_.extract(id);
+  if (write && status.ok()) {
+    for (const CellSpan part : volume_.layout.SplitByChunk(write.mapped().span)) {
+      Duration& time = last_write_times_[volume_.layout.GetChunkIndex(part.begin)];
+      time = std::max(time, write.mapped().issue_time);
+    }
+  }
   cancellations_->RecordResolved(id, status.ok(), cluster_.GetSimulation().GetTime());
 }
 

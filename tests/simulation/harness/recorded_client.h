@@ -67,6 +67,8 @@ class RecordedClient {
   Duration GetOldestWriteAge() const;
   // The same, among the writes that lie wholly in one chunk.
   Duration GetOldestWriteAge(uint64_t chunk_index) const;
+  // Whether a write to the chunk that was issued after `time`, in true time, is acknowledged.
+  bool HasWrittenSince(uint64_t chunk_index, Duration time) const;
 
  private:
   struct UnresolvedWrite {
@@ -88,6 +90,8 @@ class RecordedClient {
   size_t forced_recovery_count_at_open_ = 0;
   std::map<RequestId, UnresolvedWrite> unresolved_writes_;
   std::set<RequestId> writes_beyond_end_;
+  // By chunk index, the latest issue time of an acknowledged write.
+  std::map<uint64_t, Duration> last_write_times_;
   std::optional<CancellationChecker> cancellations_;  // Checks `handle_`.
   Client client_;
   std::unique_ptr<Volume> handle_;

@@ -350,8 +350,13 @@ TEST_F(LayerTest, FailedCheckpointHidesNoCopiedBlock) {
   EXPECT_TRUE(Read({kGiB, kMiB}) == new_bytes_);
 }
 
+// The parameter is whether the punches are synced. Otherwise the power loss undoes some of them.
+class SharedLayerTest : public LayerTest, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(PunchSync, SharedLayerTest, testing::Bool());
+
 // K710
-TEST_F(LayerTest, BlocksThatNoSharerReachesAreFreed) {
+TEST_P(SharedLayerTest, BlocksThatNoSharerReachesAreFreed) {
+  const bool syncs_punches = GetParam();
   const auto clone_snapshot = [&](uint64_t volume_id) {
     const SnapshotId id = TakeSnapshot();
     EXPECT_OK(
@@ -382,10 +387,13 @@ TEST_F(LayerTest, BlocksThatNoSharerReachesAreFreed) {
   EXPECT_EQ(replica_->GetState().allocated_bytes, kMiB);  // K932
   for (const std::string& name : store_.GetDrive().ListFileNames()) {
     FileContents& file = *store_.GetDrive().FindFile(name);
-    file.SyncChanges(file.GetChangeCount());  // The power loss would undo some punches.
+    if (syncs_punches) file.SyncChanges(file.GetChangeCount());
   }
   Restart();
-  EXPECT_LT(replica_->GetState().allocated_bytes, kMiB + 64 * kKiB);  // With tables and summaries.
+  if (syncs_punches) {
+    // With tables and summaries.
+    EXPECT_LT(replica_->GetState().allocated_bytes, kMiB + 64 * kKiB);
+  }
   free_blocks();
   EXPECT_EQ(store_->FindReplica({VolumeId{101}, 0})->GetState().allocated_bytes, kMiB);
   EXPECT_TRUE(read_clone(101) == expected);
