@@ -25,4 +25,4 @@ With these fixes and the stricter audit, 6 of the first 5,000 seeds failed, and 
 | 4785 | After read errors, an image has more than two slots for each written block | The product | [K1205](k1205-holes-copied-as-data.md) |
 | 9401 | `merge_lacked_acknowledged_record` is reached after read errors alone | Not traced | On `c318a2ad`, an unreadable record also counted as that path. It now has its own, and the seed passes |
 
-With the fixes of K1200 to K1202, 5 of the first 5,000 seeds failed: 2706, 4256, 4785, and two that were not traced. Seed 804 has the message of K1204, and 3161 has the violation of K1205 after read errors.
+With the fixes of K1200 to K1202, 5 of the first 5,000 seeds failed: 2706, 4256, 4785, 804 and 3161. Seed 804 is K1204. Seed 3161 has the violation of K1205 after read errors, and was not traced further.
