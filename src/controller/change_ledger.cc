@@ -24,12 +24,23 @@ proto::ChangeTicket ChangeLedger::IssueTicket() {
 Status ChangeLedger::RecordChange(const std::string& subject) {
   RemoveExpiredEntries();
   UnticketedChanges& changes = unticketed_changes_[subject];
+  if (!changes.block.expired()) {
+    return {StatusCode::kUnavailable, "a deletion or forced recovery of {} is running", subject};
+  }
   if (context_.Now() < changes.retry_deadline) {
     return {StatusCode::kUnavailable, "an administrator's command on {} is about to start",
             subject};
   }
   changes.latest_time = Duration(IssueTicket().issue_time_ns());
   return {};
+}
+
+Semaphore::Permit ChangeLedger::BlockUnticketedChanges(const std::string& subject) {
+  RemoveExpiredEntries();
+  std::weak_ptr<void>& block = unticketed_changes_[subject].block;
+  Semaphore::Permit permit = block.lock();
+  if (!permit) block = permit = std::make_shared<int>();
+  return permit;
 }
 
 Status ChangeLedger::CheckUnticketedChanges(const std::string& subject, Duration issue_time) {
@@ -158,7 +169,8 @@ void ChangeLedger::RemoveExpiredEntries() {
   std::erase_if(subject_locks_, [](const auto& entry) { return entry.second.expired(); });
   std::erase_if(unticketed_changes_, [&](const auto& entry) {
     return GetTermAge() > entry.second.latest_time + kMaxTicketTimeout &&
-           now >= entry.second.retry_deadline && !subject_locks_.contains(entry.first);
+           now >= entry.second.retry_deadline && entry.second.block.expired() &&
+           !subject_locks_.contains(entry.first);
   });
   std::erase_if(accounts_, [](const auto& entry) {
     return entry.second.commands.empty() && entry.second.latest_issue_times.empty();

@@ -42,6 +42,8 @@ class ChangeLedger {
   // Overtakes the administrators' tickets for `subject`, for a change that has no ticket. Fails
   // while the next attempt of a command that such a change has overtaken is expected.
   Status RecordChange(const std::string& subject);
+  // RecordChange fails for `subject` until the result is destroyed.
+  Semaphore::Permit BlockUnticketedChanges(const std::string& subject);
 
  private:
   struct Command {
@@ -63,6 +65,7 @@ class ChangeLedger {
   struct UnticketedChanges {
     Duration latest_time{};                   // Comparable with issue times.
     Instant retry_deadline = Instant::min();  // No further one starts until then.
+    std::weak_ptr<void> block;                // See BlockUnticketedChanges.
   };
 
   Status CheckTicket(Account& account, const proto::ChangeTicket& ticket,

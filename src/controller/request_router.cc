@@ -89,6 +89,19 @@ std::string GetChangeSubject(ClusterState& state, const Request& request) {
   }
 }
 
+// `task` may wait before it discards data, and its caller may be killed meanwhile. So no writer
+// opens the volume of `request` until `task` has ended.
+template <typename Request, typename Response>
+Task<Result<Response>> BlockWriterOpens(Leader& leader, Request request,
+                                        Task<Result<Response>> task) {
+  Semaphore::Permit block;
+  if (IsChange(request)) {
+    block =
+        leader.GetChangeLedger().BlockUnticketedChanges(FormatSubject("volume", request.name()));
+  }
+  co_return co_await task;
+}
+
 // A volume's ID or name has a meaning only in its own cluster.
 template <typename Request>
 Status CheckRequestCluster(const LeaderContext& context, const Request& request,
@@ -352,12 +365,16 @@ void ServeVolumeMethods(Router& router) {
     return context.reader_states.ListStates(context, arguments...);
   });
   router.ServeTask(kForceRecovery, [](Leader& leader, const auto& request, const auto&) {
-    return ForceRecovery(leader.GetContext(), leader.GetRestoreVerifier(),
-                         leader.GetSummaryPublisher(), request, RecoveryScope::kAllChunks);
+    return BlockWriterOpens(
+        leader, request,
+        ForceRecovery(leader.GetContext(), leader.GetRestoreVerifier(),
+                      leader.GetSummaryPublisher(), request, RecoveryScope::kAllChunks));
   });
   router.ServeTask(kForceMerge, [](Leader& leader, const auto& request, const auto&) {
-    return ForceRecovery(leader.GetContext(), leader.GetRestoreVerifier(),
-                         leader.GetSummaryPublisher(), request, RecoveryScope::kMergesOnly);
+    return BlockWriterOpens(
+        leader, request,
+        ForceRecovery(leader.GetContext(), leader.GetRestoreVerifier(),
+                      leader.GetSummaryPublisher(), request, RecoveryScope::kMergesOnly));
   });
   router.ServeChange(kCreateVolume, CreateVolume);
   router.ServeTask(kResizeVolume, [](Leader& leader, const auto& request, const auto&) {
@@ -366,7 +383,7 @@ void ServeVolumeMethods(Router& router) {
   });
   router.ServeChange(kLimitVolume, LimitVolume);
   router.ServeTask(kDeleteVolume, [](Leader& leader, const auto& request, const auto&) {
-    return leader.GetSnapshotService().DeleteVolume(request);
+    return BlockWriterOpens(leader, request, leader.GetSnapshotService().DeleteVolume(request));
   });
   router.ServeQuery(kListVolumes, [](LeaderContext& context, Empty, const auto&) {
     return ListVolumes(context.state);

@@ -59,6 +59,18 @@ def test_other_directory_of_the_same_authority_is_not_trusted(shared_cluster, di
     get_report(*command)
 
 
+@pytest.mark.parametrize("command", ["rotate", "revoke"])
+def test_bundle_of_other_directory_is_refused(shared_cluster, directory, command):
+    """K1190, K1191. Both directories sign with one authority."""
+    own, other = shared_cluster.directory / "credentials", directory / "other"
+    get_report(*CREATE, "--dir", other, "--controllers", "127.0.0.1:7001",
+               "--authority", own / "authority.pem", "--authority-key", own / "authority.key")
+    bundle = other / "administrator"
+    credential = (bundle / "credential.pem").read_bytes()
+    assert "its directory ID is" in shared_cluster.get_error("credentials", command, bundle)
+    assert (bundle / "credential.pem").read_bytes() == credential
+
+
 def test_revocation_keeps_the_ids_of_a_concurrent_one(shared_cluster, directory):
     """K1085. The test is the other command, which holds the lock while it replaces the list."""
     own = shutil.copytree(shared_cluster.directory / "credentials", directory / "own")

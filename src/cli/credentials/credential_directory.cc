@@ -31,6 +31,16 @@ Status CreateLink(const fs::path& target, const fs::path& link) {
 
 }  // namespace
 
+Status CheckDirectoryId(const fs::path& credential, uint64_t directory_id) {
+  CLEAT_ASSIGN_OR_RETURN(const CertificateInfo info, ReadCertificate(credential));
+  const uint64_t issuer_id = info.identity.directory_id;
+  if (issuer_id == 0 || directory_id == 0 || issuer_id == directory_id) return {};
+  return {StatusCode::kInvalidArgument,
+          "{} belongs to another cluster: its directory ID is {:016x}, not {:016x}; select its "
+          "cluster with --config or --dir",
+          credential.string(), issuer_id, directory_id};
+}
+
 AuthorityFiles CredentialDirectory::GetAuthority(const BundleFiles& files) const {
   return {path_ / files.authority, (path_ / files.authority).replace_extension(".key")};
 }
@@ -101,7 +111,15 @@ Status CredentialDirectory::CheckOwnsCredential(const BundleFiles& files,
        {path_ / files.authority, GetAdministratorBundle() / files.authority}) {
     if (!FileExists(authority)) continue;
     CLEAT_ASSIGN_OR_RETURN(const bool is_signed, IsSignedByOwnAuthority(credential, authority));
-    if (is_signed) return {};
+    if (!is_signed) continue;
+    // The previous authority had its own directory. The replacement of a lost directory gets that
+    // one's ID after it has issued the bundles inside it.
+    if (std::error_code error; authority != path_ / files.authority ||
+                               fs::equivalent(credential.parent_path() / "..", path_, error)) {
+      return {};
+    }
+    CLEAT_ASSIGN_OR_RETURN(const uint64_t id, ReadId());
+    return CheckDirectoryId(credential, id);
   }
   return {StatusCode::kInvalidArgument,
           "{} is not signed by {}, so it belongs to another cluster; pass that cluster's directory "

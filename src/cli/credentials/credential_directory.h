@@ -23,6 +23,9 @@ inline constexpr BundleFiles kEtcdFiles = {"etcd-authority.pem", "etcd-credentia
 inline constexpr std::string_view kEtcdRevocationListName = "etcd-revoked.crl";
 inline constexpr std::string_view kClientConfigName = "client.toml";
 
+// Fails if `credential` has another directory ID than `directory_id`. Zero matches every ID.
+Status CheckDirectoryId(const std::filesystem::path& credential, uint64_t directory_id);
+
 // The directory that holds a cluster's two authorities, and issues bundles. Etcd has an authority
 // of its own, which signs only for etcd members and controllers. Clusters may share the other, so
 // the directory has a random ID, which it puts in each credential. See io/net/handshake.cc.
@@ -43,7 +46,8 @@ class CredentialDirectory {
   Status AddRevokedIds(std::span<const uint64_t> credential_ids) const;
   // Returns the IDs in that list, or none if it does not exist.
   Result<std::vector<uint64_t>> ReadRevokedIds() const;
-  // Fails unless this directory's authority for `files` has signed `credential`.
+  // Fails unless this directory's authority for `files` has signed `credential`, or if another
+  // directory of that authority has issued it.
   Status CheckOwnsCredential(const BundleFiles& files,
                              const std::filesystem::path& credential) const;
 

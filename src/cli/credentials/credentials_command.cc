@@ -279,7 +279,14 @@ Status CheckBundleIsTrusted(const GlobalOptions& global, const CredentialOptions
   if (!config.io.tls) return {};
   CLEAT_ASSIGN_OR_RETURN(const bool is_signed,
                          IsSignedByOwnAuthority(credential, config.io.tls->authority));
-  if (is_signed) return {};
+  if (is_signed) {
+    const fs::path& own_credential = config.io.tls->certificate;
+    // During a change of authority, the previous one's credentials have another directory ID.
+    CLEAT_ASSIGN_OR_RETURN(const bool has_same_issuer, HaveSameIssuer(credential, own_credential));
+    if (!has_same_issuer) return {};
+    CLEAT_ASSIGN_OR_RETURN(const CertificateInfo own, ReadCertificate(own_credential));
+    return CheckDirectoryId(credential, own.identity.directory_id);
+  }
   const Result<CredentialDirectory> directory = FindDirectory(global, options);
   if (directory.ok() && directory->CheckOwnsCredential(kEtcdFiles, credential).ok()) return {};
   return {StatusCode::kInvalidArgument,

@@ -1,9 +1,9 @@
 #include "io/net/handshake.h"
 
 #include <openssl/err.h>
-#include <openssl/x509v3.h>
 
 #include "base/memory_reserve.h"
+#include "io/tls/authority_trust.h"
 #include "io/tls/identity_uri.h"
 
 namespace cleat {
@@ -95,13 +95,7 @@ Task<Status> ExchangeTlsMessages(AsyncSocket& socket, SSL& ssl) {
 // One authority may sign for several clusters, each of which has its own credential directory. A
 // second authority is trusted only on purpose, as while it replaces the first.
 Status CheckSameDirectory(X509& own, X509& peer, uint64_t peer_directory_id) {
-  const ASN1_OCTET_STRING* own_key_id = X509_get0_authority_key_id(&own);
-  const ASN1_OCTET_STRING* peer_key_id = X509_get0_authority_key_id(&peer);
-  if (peer_directory_id == 0 || X509_issuer_name_cmp(&own, &peer) != 0 ||
-      (own_key_id != nullptr && peer_key_id != nullptr &&
-       ASN1_OCTET_STRING_cmp(own_key_id, peer_key_id) != 0)) {
-    return {};
-  }
+  if (peer_directory_id == 0 || !HaveSameIssuer(own, peer)) return {};
   CLEAT_ASSIGN_OR_RETURN(const CertificateInfo info, GetCertificateInfo(own));
   const uint64_t own_id = info.identity.directory_id;
   if (own_id == 0 || own_id == peer_directory_id) return {};

@@ -1,6 +1,7 @@
 #include "io/tls/authority_trust.h"
 
 #include <openssl/err.h>
+#include <openssl/x509v3.h>
 
 #include <algorithm>
 
@@ -43,6 +44,21 @@ Result<bool> IsSignedByOwnAuthority(const std::filesystem::path& credential_file
   return std::ranges::any_of(authorities, [&](const OpenSslPtr<X509>& authority) {
     return HasSigned(*authority, *chain.front());
   });
+}
+
+bool HaveSameIssuer(X509& first, X509& second) {
+  const ASN1_OCTET_STRING* first_key_id = X509_get0_authority_key_id(&first);
+  const ASN1_OCTET_STRING* second_key_id = X509_get0_authority_key_id(&second);
+  return X509_issuer_name_cmp(&first, &second) == 0 &&
+         (first_key_id == nullptr || second_key_id == nullptr ||
+          ASN1_OCTET_STRING_cmp(first_key_id, second_key_id) == 0);
+}
+
+Result<bool> HaveSameIssuer(const std::filesystem::path& first_file,
+                            const std::filesystem::path& second_file) {
+  CLEAT_ASSIGN_OR_RETURN(const Certificates first, LoadCertificates(first_file));
+  CLEAT_ASSIGN_OR_RETURN(const Certificates second, LoadCertificates(second_file));
+  return HaveSameIssuer(*first.front(), *second.front());
 }
 
 }  // namespace cleat

@@ -18,5 +18,9 @@ Result<std::string> ExportOwnAuthorities(const std::filesystem::path& authority_
 // Whether one of them has signed the first certificate of `credential_file`, expired or not.
 Result<bool> IsSignedByOwnAuthority(const std::filesystem::path& credential_file,
                                     const std::filesystem::path& authority_file);
+bool HaveSameIssuer(X509& first, X509& second);
+// Compares the first certificate of each file.
+Result<bool> HaveSameIssuer(const std::filesystem::path& first_file,
+                            const std::filesystem::path& second_file);
 
 }  // namespace cleat

@@ -226,6 +226,49 @@ TEST_F(LateRequestTest, WaitingDeletionFollowsNoWritersOpen) {
   EXPECT_EQ(Call(kListVolumes, {})->volumes_size(), 1);
 }
 
+// K1192. The deletion has started, and waits for the deletions of other volumes.
+TEST_F(LateRequestTest, StartedDeletionFollowsNoWritersOpen) {
+  constexpr size_t kOtherVolumeCount = 30;
+  std::vector<proto::DeleteVolumeRequest> deletions(kOtherVolumeCount + 1);
+  for (size_t index = 0; index < kOtherVolumeCount; ++index) {
+    deletions[index].set_name(fmt::format("other{}", index));
+    ASSERT_TRUE(CreateVolume(deletions[index].name(), 1).ok());
+  }
+  deletions.back().set_name("v");
+  uint64_t token = 0;
+  for (proto::DeleteVolumeRequest& deletion : deletions) {
+    deletion.set_force(true);
+    *deletion.mutable_ticket() = GetTicket(++token);
+  }
+  std::vector<Task<Result<Empty>>> calls;
+  calls.reserve(deletions.size());
+  for (const proto::DeleteVolumeRequest& deletion : deletions) {
+    calls.push_back(administrator_->controllers.CallOnce(kDeleteVolume, deletion, 20s));
+  }
+  ASSERT_TRUE(simulation_.RunUntilDone(calls[2]).ok());
+  EXPECT_EQ(TryOpenWriter().code(), StatusCode::kUnavailable);
+  ASSERT_TRUE(calls.back().IsRunning());
+  EXPECT_TRUE(simulation_.RunUntilDone(calls.back()).ok());
+  ASSERT_TRUE(CreateVolume("v", 1).ok());
+  EXPECT_TRUE(TryOpenWriter().ok());
+}
+
+// K1192. A new leader delays a forced recovery until the inherited leases have expired.
+TEST_F(LateRequestTest, StartedRecoveryFollowsNoWritersOpen) {
+  GetLeader().machine->CrashProcesses();
+  proto::ForceRecoveryRequest request;
+  request.set_name("v");
+  request.set_volume_id(volume_id_);
+  request.add_chunk_indexes(0);
+  *request.mutable_ticket() = GetTicket(1);
+  auto call = administrator_->controllers.CallOnce(kForceRecovery, request, 20s);
+  simulation_.RunFor(20ms);
+  EXPECT_EQ(TryOpenWriter().code(), StatusCode::kUnavailable);
+  ASSERT_TRUE(call.IsRunning());
+  std::ignore = simulation_.RunUntilDone(call);
+  EXPECT_TRUE(TryOpenWriter().ok());
+}
+
 // K1080. Only the second caller repeats its attempt while both wait for an earlier command.
 TEST_F(LateRequestTest, WaitingCommandStartsOnlyBeforeTheDeadlineOfAnAttempt) {
   for (TestNode& node : nodes_) node.process->Pause();
