@@ -27,3 +27,4 @@ Two more were examined later, and not built:
 **Left to try.** The start could log only the ranges of the writes, and refuse reads of these until the payloads are stored. That changes the log's format.
 
 **Test.** `test_full_disks_block_witnessed_merge`, an expected failure.
+It once failed in its setup on a busy machine: a checkpoint grew the tmpfs between the measurement and the remount that shrinks it. All tests that fill a disk that way now repeat both steps.

@@ -2,13 +2,12 @@
 
 import contextlib
 import itertools
-import shutil
 import threading
 import time
 
 import pytest
 
-from harness.command import run_program
+from harness.tmpfs import shrink_to_used_size
 from testbed.client import Volume, fill_range, make_page
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.conditions import wait_for_empty_logs
@@ -39,11 +38,10 @@ def fill_disk(mount_point):
                     file.write(bytes(length))
 
 
-def shrink_to_used_size(mount_points):
+def shrink_disks(mount_points):
     """Fill each tmpfs at once, since a disk that is low on space begins its checkpoints."""
     for mount_point in mount_points:
-        used_bytes = shutil.disk_usage(mount_point).used
-        run_program("mount", "-o", f"remount,size={used_bytes}", mount_point)
+        shrink_to_used_size(mount_point)
 
 
 @pytest.mark.parametrize("file_system", ["tmpfs", "ext4"])
@@ -98,7 +96,7 @@ def test_snapshot_unreadable_on_full_disks():
     if not IS_CONTROL:
         cluster.run("snapshot", "create", "db", "nightly")
     reader = Volume("db@nightly", timeout_s=30)
-    shrink_to_used_size(mount_points)
+    shrink_disks(mount_points)
     time.sleep(2)
     stopping.set()
     volume_status = Volume().read_range(0, BLOCK_SIZE)[0]
@@ -128,7 +126,7 @@ def test_discard_waits_behind_deleted_cut():
     if not IS_CONTROL:
         cluster.run("snapshot", "create", "db", "nightly")
         cluster.run("snapshot", "delete", "db", "nightly")
-    shrink_to_used_size(mount_points)
+    shrink_disks(mount_points)
     stopping.set()
     appender.join()
     discard_status = writer.discard_range(0, DATA_MIB * MIB)

@@ -3,11 +3,10 @@
 import collections
 import ctypes
 import os
-import shutil
 
 import pytest
 
-from harness.command import run_program
+from harness.tmpfs import shrink_to_used_size
 from testbed.client import Queue, Volume, fill_range, library, try_open_writer
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.conditions import wait_for_empty_logs
@@ -64,8 +63,7 @@ def test_discards_block_snapshot_deletion(cause):
         writer = Volume(is_writer=True, timeout_s=10)
     else:
         for mount_point in mount_points:
-            used_bytes = shutil.disk_usage(mount_point).used
-            run_program("mount", "-o", f"remount,size={used_bytes}", mount_point)
+            shrink_to_used_size(mount_point)
     log_step("free MiB:", list_free_mib(mount_points))
     if IS_CONTROL:
         assert writer.discard_range(0, DATA_MIB * MIB) == "ok"

@@ -1,9 +1,8 @@
 """Merges that start with the writer's unanswered writes."""
 
 import os
-import shutil
 
-from harness.command import run_program
+from harness.tmpfs import shrink_to_used_size
 from testbed.client import Queue, Volume, describe_page, make_page
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.conditions import wait_until_out_of_sync
@@ -43,7 +42,7 @@ def test_full_disks_block_witnessed_merge():
     wait_until_out_of_sync(cluster, absent)
     reader = Volume(timeout_s=15)
     for disk in disks:
-        run_program("mount", "-o", f"remount,size={shutil.disk_usage(disk).used}", disk)
+        shrink_to_used_size(disk)
     primary = cluster.get_primary()
     cluster.kill_node(primary)
     if IS_CONTROL:
