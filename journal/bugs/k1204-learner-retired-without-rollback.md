@@ -12,3 +12,6 @@ Removing the forks of returned members (K1091) does not cover this.
 That changes the reply to a copy, and a value on which R3 and the forks depend, to save one repeated copy. It was not attempted.
 
 **Test.** The expected failure `ReplacementTest.LearnerKeepsItsCopyFromAnEpochThatNeverServed`.
+
+**It also failed the mutation check now and then.** That check took the first failing seed that any worker reported, and failed if the seed also failed without the mutation. Seed 1751 with `scatter_writes,interrupt_recoveries` did, by this bug.
+Once, this bug's violation also counted as catching a mutation. The check now ignores that violation, and searches on after a seed that fails either way. A mutation still needs a seed that fails only with it.

@@ -7,6 +7,26 @@ simulator=$1
 directory=$(dirname "$0")
 max_seed_count=5000
 
+# Usage: find_caused_failure MAX_FAILURE_COUNT [FLAG...]
+# Prints a failure whose seed passes without $mutation. K1204's violation does not count, because
+# any change of a seed's execution can cause it.
+find_caused_failure() {
+  max_failure_count=$1
+  shift
+  "$simulator" "$@" --mutation "$mutation" --seeds $max_seed_count \
+    --max-failures "$max_failure_count" --tolerate 'store_retired_damaged_replica' |
+    sed -n 's/^seed //p' | {
+    while read -r failure; do
+      if "$simulator" "$@" --first-seed "${failure%%:*}" --seeds 1 > /dev/null; then
+        echo "$failure"
+        exit 0
+      fi
+      echo "$mutation: seed ${failure%%:*} also fails without it" >&2
+    done
+    exit 1
+  }
+}
+
 mutations=$(grep -rhoE --include='*.cc' 'CLEAT_MUTATION\("[a-z_]+' "$directory/../../src" |
   cut -d '"' -f 2 | sort -u)
 [ -n "$mutations" ]
@@ -16,16 +36,12 @@ for mutation in $mutations; do
   faults=$(sed -n "s/^$mutation //p" "$directory/mutations.txt")
   set --
   [ -z "$faults" ] || set -- --faults "$faults"
-  failure=$("$simulator" "$@" --mutation "$mutation" --seeds $max_seed_count --max-failures 1 |
-    sed -n '/^seed /{s///p;q;}')
-  if [ -z "$failure" ]; then
+  # The first failure depends on the workers' timing, and may be that of an open bug.
+  if failure=$(find_caused_failure 1 "$@" || find_caused_failure 10 "$@"); then
+    echo "$mutation: caught by seed $failure"
+  else
     echo "$mutation: NOT CAUGHT in $max_seed_count seeds"
     exit_status=1
-  elif ! "$simulator" "$@" --first-seed "${failure%%:*}" --seeds 1 > /dev/null; then
-    echo "$mutation: seed ${failure%%:*} ALSO FAILS WITHOUT IT"
-    exit_status=1
-  else
-    echo "$mutation: caught by seed $failure"
   fi
 done
 exit $exit_status
