@@ -17,4 +17,5 @@ A mount without `allow_unguarded_mounts` also asks for the guard every second, a
 
 **Cost.** One `ioctl` a second. `stop` cannot tell which mounts need the guard, so it also fails beside an unguarded one. Removing the package beside a mount leaves the hooks until a reboot.
 
-**Test.** `test_mount_does_not_outlast_guard`, on Linux 6.1 and 6.12. The other tests of the guard stop it beside unguarded mounts, and now pass `--force`.
+**Test.** `test_mount_does_not_outlast_guard`, on Linux 6.1 and 6.12. On 6.1, it fails without the check in `stop`, and also without the mount's own.
+The other tests of the guard stop it beside unguarded mounts, and now pass `--force`.

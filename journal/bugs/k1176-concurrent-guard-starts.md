@@ -12,3 +12,11 @@ Without another one, `status` and the mounts accepted the incomplete guard. syst
 **Cost.** A call waits, without a timeout, for any holder of that lock. Where the directory's mode is not systemd's 0700, that can be any user.
 
 **Test.** `test_concurrent_commands_are_serialized`, in a guest.
+
+## A killed `start`
+
+The hook that answers queries was attached before three others. A first `start` that was killed in between left a guard that `status` and the mounts accepted, without the refusals of locks and mappings.
+
+**Fix.** That hook is attached last, and removed first. If a killed call has left the only complete set in the staging directory, the next one moves it into place instead of removing it, so mounts keep their guard.
+
+**Test.** `test_killed_start_leaves_no_incomplete_guard`, in a guest. It fails without the fix.

@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/check.h"
 #include "guard/mount_table.h"
 #include "guard/query_client.h"
 #include "io/unique_fd.h"
@@ -20,6 +21,9 @@ constexpr const char* kModuleListPath = "/sys/kernel/security/lsm";
 constexpr const char* kBpfMountPath = "/sys/fs/bpf";
 constexpr const char* kPinDirectory = "/sys/fs/bpf/cleat-guard";
 constexpr const char* kStagingDirectory = "/sys/fs/bpf/cleat-guard-staging";
+// It reports the guard as active, so a directory has its pin only while it has all others, even if
+// this process is killed.
+constexpr const char* kQueryHookName = "CheckIoctl";
 
 constexpr unsigned char kHooksObject[] = {
 #include "hooks.bpf.inc"
@@ -64,11 +68,27 @@ Status CreateDirectory(const char* path) {
                            fmt::format("cannot create {}, which needs a mount of type bpf", path));
 }
 
+bool HasAllHooks(const std::filesystem::path& pin_directory) {
+  std::error_code error;
+  return std::filesystem::exists(pin_directory / kQueryHookName, error);
+}
+
 // The kernel detaches the hooks that are pinned in it.
 Status RemoveDirectory(const char* path) {
   std::error_code error;
-  std::filesystem::remove_all(path, error);
+  std::filesystem::remove(std::filesystem::path(path) / kQueryHookName, error);
+  if (!error) std::filesystem::remove_all(path, error);
   return error ? Status::FromErrno(error.value(), fmt::format("cannot remove {}", path)) : Status();
+}
+
+Status AttachHook(const bpf_program* program, const std::filesystem::path& pin_directory) {
+  const std::filesystem::path path = pin_directory / bpf_program__name(program);
+  const std::unique_ptr<bpf_link, decltype(&bpf_link__destroy)> link(bpf_program__attach(program),
+                                                                     bpf_link__destroy);
+  if (link && bpf_link__pin(link.get(), path.c_str()) == 0) return {};
+  const int error = errno;
+  return Status::FromErrno(error,
+                           fmt::format("cannot attach {}", bpf_program__section_name(program)));
 }
 
 Status AttachHooks(const std::filesystem::path& pin_directory) {
@@ -77,29 +97,28 @@ Status AttachHooks(const std::filesystem::path& pin_directory) {
   if (!object || bpf_object__load(object.get()) != 0) {
     return Status::FromErrno(errno, "the kernel did not load the hooks");  // libbpf prints why.
   }
+  const bpf_program* query_hook = bpf_object__find_program_by_name(object.get(), kQueryHookName);
+  CLEAT_CHECK(query_hook != nullptr);
   bpf_program* program = nullptr;
   bpf_object__for_each_program(program, object.get()) {
-    const std::filesystem::path path = pin_directory / bpf_program__name(program);
-    const std::unique_ptr<bpf_link, decltype(&bpf_link__destroy)> link(bpf_program__attach(program),
-                                                                       bpf_link__destroy);
-    if (!link || bpf_link__pin(link.get(), path.c_str()) != 0) {
-      const int error = errno;
-      return Status::FromErrno(error,
-                               fmt::format("cannot attach {}", bpf_program__section_name(program)));
-    }
+    if (program != query_hook) CLEAT_RETURN_IF_ERROR(AttachHook(program, pin_directory));
+  }
+  return AttachHook(query_hook, pin_directory);
+}
+
+Status ExchangeDirectories() {
+  CLEAT_RETURN_IF_ERROR(CreateDirectory(kPinDirectory));
+  if (renameat2(AT_FDCWD, kStagingDirectory, AT_FDCWD, kPinDirectory, RENAME_EXCHANGE) != 0) {
+    return Status::FromErrno(errno, "cannot replace the earlier hooks");
   }
   return {};
 }
 
 // Leaves the earlier hooks in kStagingDirectory, or after a failure the new ones.
 Status ExchangeHooks() {
-  CLEAT_RETURN_IF_ERROR(CreateDirectory(kPinDirectory));
   CLEAT_RETURN_IF_ERROR(CreateDirectory(kStagingDirectory));
   CLEAT_RETURN_IF_ERROR(AttachHooks(kStagingDirectory));
-  if (renameat2(AT_FDCWD, kStagingDirectory, AT_FDCWD, kPinDirectory, RENAME_EXCHANGE) != 0) {
-    return Status::FromErrno(errno, "cannot replace the earlier hooks");
-  }
-  return {};
+  return ExchangeDirectories();
 }
 
 }  // namespace
@@ -108,6 +127,10 @@ Status StartGuard() {
   CLEAT_RETURN_IF_ERROR(CheckKernelSupport());
   UniqueFd lock;
   CLEAT_RETURN_IF_ERROR(LockPins(lock));
+  // Mounts may rely on the hooks of a call that was killed before its exchange.
+  if (HasAllHooks(kStagingDirectory) && !HasAllHooks(kPinDirectory)) {
+    CLEAT_RETURN_IF_ERROR(ExchangeDirectories());
+  }
   CLEAT_RETURN_IF_ERROR(RemoveDirectory(kStagingDirectory));
   const Status exchange_status = ExchangeHooks();
   const Status removal_status = RemoveDirectory(kStagingDirectory);

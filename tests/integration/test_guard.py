@@ -48,3 +48,21 @@ def test_concurrent_commands_are_serialized():
     status, _ = run_in_guest("bash", "-c", script, BUILD_DIRECTORY / "bin/cleat-guard",
                              kernel_version="6.1")
     assert status == 0
+
+
+def test_killed_start_leaves_no_incomplete_guard():
+    """K1176: a first `start` is killed once it has pinned the hook that answers `status`. The next
+    one must not interrupt the hooks that such a call has left."""
+    script = '''cd /sys/fs/bpf; "$0" start || exit; hook_names=$(ls cleat-guard); "$0" stop
+        while "$0" status; do sleep 0.1; done
+        "$0" start &
+        until [ -e cleat-guard-staging/CheckIoctl ] || ! kill -0 $!; do :; done
+        kill -KILL $!; wait
+        [ "$(find . -path './cleat-guard*/*' -printf '%f\\n' | sort)" = "$hook_names" ] || exit 2
+        "$0" start && mv cleat-guard cleat-guard-staging || exit
+        "$0" start &
+        while kill -0 $!; do "$0" status > /dev/null || exit 3; done
+        wait $! && [ "$(ls cleat-guard)" = "$hook_names" ]'''
+    status, _ = run_in_guest("bash", "-c", script, BUILD_DIRECTORY / "bin/cleat-guard",
+                             kernel_version="6.1")
+    assert status == 0
