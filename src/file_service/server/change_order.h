@@ -35,6 +35,7 @@ class ChangeOrder {
       order_.entries_.erase(entry_);
     }
 
+    // The result may outlive this object.
     Task<> WaitForEarlierChanges() const {
       return order_.WaitForChangesBefore(entry_->sequence_number, entry_->number, entry_->range);
     }

@@ -52,9 +52,14 @@ Errno PathOperations::CheckChange(const ResolvedPath& path) const {
 Task<Errno> PathOperations::FinishChange(cleatfs::InodeNumber number, Task<Errno> change,
                                          cleatfs::InodeNumber file) {
   if (const Errno error = co_await change) co_return error;
-  pending_change_.reset();
-  if (file != 0) {
-    co_await contents_.WaitForChanges(file);
+  if (file == 0) {
+    pending_change_.reset();
+  } else {
+    // A later change of the file may be waiting for this request.
+    pending_change_->RestrictToInode(file);
+    const Task<> earlier_changes = pending_change_->WaitForEarlierChanges();
+    pending_change_.reset();
+    co_await earlier_changes;
     if (const Errno error = co_await writer_->SyncWithTimes(file)) co_return error;
   }
   co_return co_await writer_->SyncWithTimes(number);

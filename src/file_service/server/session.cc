@@ -2,7 +2,6 @@
 
 #include <openssl/crypto.h>
 #include <openssl/hmac.h>
-#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include "fs/stat.h"
@@ -25,10 +24,10 @@ bool ChangesContents(const Request& request) {
          request.operation == kAllocate;
 }
 
-// For a request with a path. A mode counts as part of a name.
-bool ChangesNames(const Request& request) {
+// For a request with a path.
+bool ChangesByPath(const Request& request) {
   using enum Operation;
-  if (request.operation == kOpen) return (request.flags & O_CREAT) != 0;
+  if (request.operation == kOpen) return (request.flags & (O_CREAT | O_TRUNC)) != 0;
   return request.operation != kStatPath && request.operation != kCheckAccess;
 }
 
@@ -84,11 +83,13 @@ Task<Reply> Session::ExecuteRequest(Request request, Buffer shared_data, bool is
     reply = co_await ExecuteFileRequest(request, std::move(shared_data), is_serial, socket_fd);
   } else if (request.operation >= Operation::kStatPath) {
     const bool is_writer = mount_.GetWriter() != nullptr;
-    reply = co_await ExecutePathRequest(request, std::move(shared_data));
+    const Task<Reply> execution =
+        ChangesByPath(request) && GetWriter(request) != nullptr
+            ? ExecutePathChange(request, std::move(shared_data), socket_fd)
+            : ExecutePathRequest(request, std::move(shared_data));
+    reply = co_await execution;
     // Later requests would pass one that waited for the lease before it took effect (L3).
     if (is_writer) {
-      // Such a change may publish any file, so no write of a dead process may follow its reply.
-      if (ChangesNames(request)) co_await service_.active_changes.WaitForEndedChannels();
       if (const Errno error = co_await mount_.ConfirmMetadata()) reply = {error};
     }
   } else if (request.operation == Operation::kPromote) {
@@ -127,15 +128,24 @@ Task<Reply> Session::ExecuteMountRequest(Request request, Buffer shared_data) {
 }
 
 Task<Errno> Session::Promote(int socket_fd) {
-  const auto has_socket_ended = [socket_fd] {
-    pollfd entry{.fd = socket_fd, .events = POLLRDHUP};
-    return poll(&entry, 1, /*timeout=*/0) > 0;
-  };
-  const Status status = co_await mount_.Promote(has_socket_ended);
+  const Status status = co_await mount_.Promote([socket_fd] { return HasSocketEnded(socket_fd); });
   if (status.ok()) co_return 0;
   spdlog::error("cannot promote for user {}: {}", user_.uid, status);
   if (status.code() == StatusCode::kPermissionDenied) co_return EACCES;
   co_return status.code() == StatusCode::kTimeout ? ETIMEDOUT : EIO;
+}
+
+// The change may publish any file, so it must not take effect before a dead process's (L3).
+Task<Reply> Session::ExecutePathChange(Request request, Buffer shared_data, int socket_fd) {
+  ActiveChanges& changes = service_.active_changes;
+  // Its position would delay the requests of all files, so it takes that afterwards. Requests that
+  // were issued after its own process had died may have passed it by then.
+  if (const Task<> wait = changes.WaitForEndedChannels(socket_fd); wait.IsRunning()) {
+    co_await wait;
+    if (HasSocketEnded(socket_fd)) co_return {kDisconnectedError};
+  }
+  co_return co_await changes.TrackChange(socket_fd,
+                                         ExecutePathRequest(request, std::move(shared_data)));
 }
 
 Task<Reply> Session::ExecutePathRequest(Request request, Buffer shared_data) {

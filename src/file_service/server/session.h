@@ -32,6 +32,7 @@ class Session {
 
  private:
   Task<Reply> ExecuteMountRequest(Request request, Buffer shared_data);
+  Task<Reply> ExecutePathChange(Request request, Buffer shared_data, int socket_fd);
   Task<Reply> ExecutePathRequest(Request request, Buffer shared_data);
   Task<Reply> ExecuteFileRequest(Request request, Buffer shared_data, bool is_serial,
                                  int socket_fd);

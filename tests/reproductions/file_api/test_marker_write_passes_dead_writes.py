@@ -33,6 +33,16 @@ for queue_index in range({QUEUE_COUNT}):
 time.sleep(0.5)
 os.kill(os.getpid(), 9)
 """
+RENAME_SOURCE = """
+import os, sys, threading, time
+from ctypes import *
+library = CDLL(sys.argv[1])
+filesystem = c_void_p()
+assert library.cleat_attach_filesystem(sys.argv[2].encode(), 1, byref(filesystem)) == 0
+threading.Thread(target=library.cleat_rename_path, args=(filesystem, b"control", b"marker")).start()
+time.sleep(0.5)
+os.kill(os.getpid(), 9)
+"""
 
 
 def start_limited_writer():
@@ -72,7 +82,8 @@ def test_marker_write_follows_writes_of_killed_process():
                   file had {first_count} new pages then, and {final_count} later""")
 
 
-@pytest.mark.parametrize("change", ["write", "truncate", "allocate", "rename"])
+@pytest.mark.parametrize("change", ["write", "truncate", "allocate", "rename", "unlink", "chmod",
+                                    "create", "open-truncate"])
 def test_marker_is_visible_after_writes_of_killed_process(change):
     """K1170: as above, but the reader polls `control` during its change, and reads `table` as soon
     as that is visible. Control: `control` is first opened again with O_CREAT."""
@@ -82,7 +93,11 @@ def test_marker_is_visible_after_writes_of_killed_process(change):
         "write": (library.pfsd_pwrite, control, b"idle", 4, 0),
         "truncate": (library.pfsd_ftruncate, control, 0),
         "allocate": (library.pfsd_fallocate, control, 0, 0, PAGE_BYTES),
-        "rename": (library.pfsd_rename, b"/db/control", b"/db/renamed"),
+        "rename": (library.pfsd_rename, b"/db/control", b"/db/marker"),
+        "unlink": (library.pfsd_unlink, b"/db/control"),
+        "chmod": (library.pfsd_chmod, b"/db/control", 0o600),
+        "create": (library.pfsd_open, b"/db/marker", os.O_RDWR | os.O_CREAT, 0o644),
+        "open-truncate": (library.pfsd_open, b"/db/control", os.O_RDWR | os.O_TRUNC, 0),
     }[change]
     process = start_python(WRITER_SOURCE, BUILD_DIRECTORY / "lib/libcleat.so", socket_path)
     assert process.wait() == -9
@@ -91,8 +106,10 @@ def test_marker_is_visible_after_writes_of_killed_process(change):
     result = concurrent.futures.ThreadPoolExecutor().submit(function, *arguments)
 
     def is_change_visible():
-        if change == "rename":
-            return (reader / "renamed").exists()
+        if change in ("rename", "create", "unlink"):
+            return sorted(os.listdir(reader)) != ["control", "table"]
+        if change == "chmod":
+            return (reader / "control").stat().st_mode & 0o777 == 0o600
         return (reader / "control").read_bytes() != b"busy"
 
     assert poll_until(is_change_visible, 90)
@@ -102,3 +119,20 @@ def test_marker_is_visible_after_writes_of_killed_process(change):
     final_count = os.pread(source, FILE_BYTES, 0).count(b"n") // PAGE_BYTES
     check_outcome(first_count == final_count, f"""expected no change once the marker is visible; the
                   file had {first_count} new pages then, and {final_count} later""")
+
+
+def test_rename_of_killed_process_does_not_follow_later_call():
+    """K1170: a process is killed while its rename waits for the writes of another dead process. The
+    rename must not take effect after a later `access`. Control: no writes."""
+    library, socket_path, table, _, _ = start_limited_writer()
+    if not IS_CONTROL:
+        process = start_python(WRITER_SOURCE, BUILD_DIRECTORY / "lib/libcleat.so", socket_path)
+        assert process.wait() == -9
+    process = start_python(RENAME_SOURCE, BUILD_DIRECTORY / "lib/libcleat.so", socket_path)
+    assert process.wait() == -9
+    first_result = library.pfsd_access(b"/db/control", os.F_OK)
+    assert library.pfsd_fsync(table) == 0
+    assert library.pfsd_mkdir(b"/db/directory", 0o755) == 0
+    final_result = library.pfsd_access(b"/db/control", os.F_OK)
+    check_outcome(first_result == final_result,
+                  f"expected one result of access; got {first_result} and then {final_result}")

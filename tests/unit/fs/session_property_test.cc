@@ -2,8 +2,10 @@
 // Nothing is ever synced: a request that has its reply must be durable, and visible on a reader.
 
 #include <gtest/gtest.h>
+#include <sys/socket.h>
 
 #include "file_service/server/session.h"
+#include "io/unique_fd.h"
 #include "unit/fs/reference.h"
 #include "unit/fs/test_file_system.h"
 
@@ -88,6 +90,28 @@ class SessionPropertyRun {
     EXPECT_EQ(system_.Run(reader_->mount->Read(file, {0, 1})).data.view(), "n");
   }
 
+  // A process is killed while `change` of the file "a" waits for another's write to that file.
+  void CheckWriteAfterKilledPathChange(const Request& change) {
+    const Request open{.operation = Operation::kOpen, .flags = O_RDWR | O_CREAT};
+    const auto start_write = [&](uint64_t handle, size_t length) {
+      return writer_->session.ExecuteRequest({.operation = Operation::kWrite, .handle = handle},
+                                             Buffer::CopyFrom(std::string(length, 'n')),
+                                             /*is_serial=*/false);
+    };
+    const uint64_t table = CallWithPath(*writer_, open, "a").value;
+    const uint64_t marker = CallWithPath(*writer_, open, "marker").value;
+    std::array<int, 2> socket_fds{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM, 0, socket_fds.data()), 0);
+    const UniqueFd daemon_socket(socket_fds[0]);
+    const Task<Reply> earlier_write = start_write(table, 8 * kMiB);
+    const Task<Reply> path_change = StartWithPath(*writer_, change, {"a\0b", 3}, socket_fds[0]);
+    close(socket_fds[1]);
+    Task<Reply> later_write = start_write(table, 1);
+    EXPECT_EQ(system_.Run(start_write(marker, 1)).error, 0);
+    EXPECT_TRUE(path_change.IsDone());
+    EXPECT_EQ(system_.Run(std::move(later_write)).error, 0);
+  }
+
  private:
   struct TestPath {
     std::string text;
@@ -105,9 +129,11 @@ class SessionPropertyRun {
         executor_);
   }
 
-  static Task<Reply> StartWithPath(TestDaemon& daemon, const Request& request, std::string paths) {
+  static Task<Reply> StartWithPath(TestDaemon& daemon, const Request& request, std::string paths,
+                                   int socket_fd = -1) {
     paths.resize(paths.size() + sizeof(FileCapability));
-    return daemon.session.ExecuteRequest(request, Buffer::CopyFrom(paths));
+    return daemon.session.ExecuteRequest(request, Buffer::CopyFrom(paths), /*is_serial=*/true,
+                                         socket_fd);
   }
 
   Reply CallWithPath(TestDaemon& daemon, const Request& request, std::string paths = {}) {
@@ -268,6 +294,14 @@ TEST(SessionPropertyTest, PathChangeFollowsWritesOfKilledProcess) {
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     SessionPropertyRun(seed).CheckPathChangeAfterDeath(Operation::kRename);
     SessionPropertyRun(seed).CheckPathChangeAfterDeath(Operation::kChangeMode);
+  }
+}
+
+TEST(SessionPropertyTest, WriteFollowsPathChangeOfKilledProcess) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    SessionPropertyRun(seed).CheckWriteAfterKilledPathChange({.operation = Operation::kRename});
+    SessionPropertyRun(seed).CheckWriteAfterKilledPathChange(
+        {.operation = Operation::kOpen, .flags = O_RDWR | O_TRUNC});
   }
 }
 
