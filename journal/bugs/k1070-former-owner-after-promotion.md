@@ -16,6 +16,10 @@ The child that looks up lost names after a promotion also looks up those whose p
 
 **Cost.** `cleat promote` also waits for one lookup of each such name, for at most 30 s. The mount accepts changes meanwhile.
 
-**Left (K1131).** The child knows only the names that the kernel has. If the inode was renamed too, its new owner gets `EPERM` until any `stat`. So does a user other than root who relies on a capability.
+**K1131.** The child knew only the names that the kernel had, so the new owner of a renamed inode got `EPERM`. It now looks up a present name, which costs one pass over all directory entries if any permissions have changed.
+A user other than root with `CAP_FOWNER` got `EPERM` for every inode. The mount now refuses only where the kernel's copy of the owner may be outdated, until that lookup.
 
-**Tests.** `test_former_owner_changes_mode_after_promotion` and `test_new_owner_changes_mode_after_promotion`, whose variant `renamed` is an expected failure.
+**Left.** The child needs the mount point and search permission, and an inode that still has a name. The kernel's check sends no request, so nothing else can correct its copy.
+
+**Tests.** `test_former_owner_changes_mode_after_promotion`, `test_capable_user_changes_mode_after_promotion` and `test_new_owner_changes_mode_after_promotion`, whose variant `moved-mount-point` is an expected failure.
+The second, and the variant `renamed`, fail without K1131's fix.

@@ -26,7 +26,7 @@ Without the guard, the mount receives the same requests in both histories of eac
 | K15 | An AIO write of a page from 512 buffers, whose first request has half of it | An AIO write of that half | [Holding the first part back, and others](k15-vectored-writes.md) |
 | K302 | A caller has applied its reply, is preempted, and reads the size after the raise | It has read the size before, and the raise must end K13's false end of file | [Raises by 2 PiB and by one byte](../filesystem-strict-mount.md#the-end-of-a-file-on-a-fenced-mount-k13-k302) |
 | K722 | A hidden caller's write of 8 KiB is killed at its second memory page | It writes 4 KiB and exits | [Refusing short writes, waiting for the interrupt](k722-killed-unknown-caller.md) |
-| K855 | A read meets the pages of a write that the paused mount has not received. It sends no request | No concurrent read | [`FOPEN_DIRECT_IO`](k818-pages-of-refused-write.md). This row holds only for a writer: a reader could refuse the write at an earlier request |
+| K855 | A read meets the pages of a write that the paused mount has not received. It sends no request | No concurrent read | [`FOPEN_DIRECT_IO`](k818-pages-of-refused-write.md). This row holds only for a writer: a reader refuses the write at an earlier request |
 
 **Cost.** A host without the BPF security module cannot mount by default. A client of 0.3.0 rejects the configuration that `cleat dev up` now writes.
 

@@ -8,8 +8,10 @@
 
 **Fix.** A reload that succeeds drops the earlier names. A child is given up once it has waited 1 s for a lock while the cluster answers, and the caller's own reply then does the reload.
 
-**Left (K1132).** The first such call still delays the reader's opens of files that have grown, by 2.4 s in one run. A raise of a size waits for any reload, and this one takes two timeouts.
-No fix was built. A shorter timeout would give up children that wait behind an ordinary lookup, and so give `ESTALE`. Raising sizes beside the reload of another inode needs a lock for each inode, in the code whose races have given stale sizes and modes.
+**K1132.** The first such call still delayed the reader's opens of files that had grown, by 2.4 s: a raise of a size waited for any reload, and this one takes two timeouts.
+A notification makes the kernel discard only its own inode's replies, and no directory gets one. So a directory's reload now excludes only other reloads.
 
-**Tests.** `test_refused_rename_deadlocks_reader`, and the expected failure `test_refused_rename_delays_other_opens`. The latter showed a delay of 2.4 s in 10 of 10 runs on a busy machine.
-Its mark is `intermittent`, because a read of the grown file must start during the reload, and nothing orders the two: an `fsync` of 2 s on the writer would make it miss.
+**Left.** A call that needs a reload of its own still waits. A shorter timeout would give up children that wait behind an ordinary lookup, and so give `ESTALE`. Concurrent reloads were not built: they need state for each child, in the code whose races have given stale sizes and modes.
+
+**Tests.** `test_refused_rename_deadlocks_reader` and `test_refused_rename_delays_other_opens`, whose variant `append` fails without K1132's fix. Its variant `chmod` is an expected failure.
+That mark is `intermittent`, because a read of the changed file must start during the reload, and nothing orders the two: an `fsync` of 2 s on the writer would make it miss.

@@ -31,6 +31,13 @@ void FileHandler::StartFenceMonitor() {
   for (const auto& [handle, file] : open_files_) fence_monitor_->RecordOpen(file.number);
 }
 
+bool FileHandler::MayWriteThroughPageCache(InodeNumber number) const {
+  return std::ranges::any_of(open_files_, [number](const auto& entry) {
+    const OpenFile& file = entry.second;
+    return file.number == number && IsWritable(file.flags) && !file.uses_direct_io;
+  });
+}
+
 // Either `direct_io` or O_DIRECT bypasses the page cache. Only without the former does the kernel
 // always advance the offset of an io_uring call, and ask for the size before a reader's AIO.
 void FileHandler::PrepareOpenFile(InodeNumber number, fuse_file_info& file) {

@@ -34,6 +34,8 @@ class FileHandler {
   // Call as soon as the context has a writer.
   void StartFenceMonitor();
   OpenFile& GetOpenFile(FileHandle handle) { return open_files_.at(handle); }
+  // Whether the inode has an open file that does so once fcntl(2) has cleared its O_DIRECT.
+  bool MayWriteThroughPageCache(InodeNumber number) const;
 
   Task<Errno> Open(fuse_req_t request, InodeNumber number, fuse_file_info file);
   // Opens a new file, and returns as fuse_reply_create does.

@@ -1,5 +1,8 @@
 #include "fuse/inode_handler.h"
 
+#include <linux/capability.h>
+#include <linux/xattr.h>
+
 #include <cstdio>
 
 #include "fs/stat.h"
@@ -107,13 +110,25 @@ Errno InodeHandler::ReplyWithAttributes(fuse_req_t request, InodeNumber number) 
 }
 
 // After ENOSYS, the kernel gives EOPNOTSUPP without a request.
-Task<Errno> InodeHandler::RefuseExtendedAttribute(fuse_req_t request, InodeNumber number,
-                                                  bool may_precede_resize) {
+Task<Errno> InodeHandler::GetExtendedAttribute(fuse_req_t request, InodeNumber number,
+                                               std::string name, size_t buffer_bytes) {
   if (context_.writer != nullptr) co_return ENOSYS;
-  if (may_precede_resize) {
-    co_await context_.size_notifier.PrepareResize(number, GetThreadId(request));
+  if (name != XATTR_NAME_CAPS) co_return EOPNOTSUPP;
+  // getxattr(2) asks for this attribute's size and then for its value, and returns this error.
+  if (buffer_bytes != 0) co_return ENODATA;
+  co_await context_.size_notifier.PrepareResize(number, GetThreadId(request));
+  if (!files_.MayWriteThroughPageCache(number) ||
+      context_.write_drainer.IsChild(GetThreadId(request))) {
+    co_return ENODATA;
   }
-  co_return EOPNOTSUPP;
+  // A write then fails at the attribute's removal, before it fills pages that others could read.
+  fuse_reply_xattr(request, XATTR_CAPS_SZ_2);
+  co_return kReplied;
+}
+
+Task<Errno> InodeHandler::RemoveExtendedAttribute(fuse_req_t /*request*/, InodeNumber number,
+                                                  std::string name) {
+  co_return name == XATTR_NAME_CAPS && !context_.MayChangeFile(number) ? EROFS : EOPNOTSUPP;
 }
 
 Task<Errno> InodeHandler::ReadLink(fuse_req_t request, InodeNumber number) {
@@ -164,7 +179,7 @@ Task<Errno> InodeHandler::ChangeAttributes(fuse_req_t request, InodeNumber numbe
                                            AttributeChanges changes) {
   // The kernel may have checked the call against an owner from before the promotion (K1070).
   const Inode* inode = context_.GetMetadata().FindInode(number);
-  if (const uid_t uid = fuse_req_ctx(request)->uid; context_.HasUnconfirmedAttributes(number) &&
+  if (const uid_t uid = fuse_req_ctx(request)->uid; context_.MayHaveStaleOwner(number) &&
                                                     inode != nullptr && uid != 0 &&
                                                     uid != inode->attributes.uid) {
     co_return EPERM;

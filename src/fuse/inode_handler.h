@@ -11,8 +11,10 @@ class InodeHandler {
 
   Task<Errno> LookUp(fuse_req_t request, EntryName entry);
   Task<Errno> GetAttributes(fuse_req_t request, InodeNumber number, bool has_handle);
-  Task<Errno> RefuseExtendedAttribute(fuse_req_t request, InodeNumber number,
-                                      bool may_precede_resize);
+  // No inode has extended attributes. These two serve the kernel's requests before a file's change.
+  Task<Errno> GetExtendedAttribute(fuse_req_t request, InodeNumber number, std::string name,
+                                   size_t buffer_bytes);
+  Task<Errno> RemoveExtendedAttribute(fuse_req_t request, InodeNumber number, std::string name);
   Task<Errno> ReadLink(fuse_req_t request, InodeNumber number);
   Task<Errno> GetUsage(fuse_req_t request);
 

@@ -101,8 +101,10 @@ void AddReadOperations(fuse_lowlevel_ops& operations) {
     Dispatch<&InodeHandler::GetAttributes, kRead>(request, inode, file != nullptr);
   };
   operations.getxattr = [](fuse_req_t request, fuse_ino_t inode, const char* name, size_t size) {
-    const bool may_precede_resize = size == 0 && std::string_view(name) == "security.capability";
-    Dispatch<&InodeHandler::RefuseExtendedAttribute, kRead>(request, inode, may_precede_resize);
+    Dispatch<&InodeHandler::GetExtendedAttribute, kRead>(request, inode, name, size);
+  };
+  operations.removexattr = [](fuse_req_t request, fuse_ino_t inode, const char* name) {
+    Dispatch<&InodeHandler::RemoveExtendedAttribute, kRead>(request, inode, name);
   };
   operations.readlink = [](fuse_req_t request, fuse_ino_t inode) {
     Dispatch<&InodeHandler::ReadLink, kRead>(request, inode);

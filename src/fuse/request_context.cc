@@ -68,17 +68,16 @@ void RequestContext::RecordAttributeReply(InodeNumber number, pid_t thread_id) {
 }
 
 Task<Errno> RequestContext::StartWriting(Callback<> on_promoted) {
-  co_return co_await size_notifier.FinishUpdates(
-      write_drainer, [&](std::set<InodeNumber> closed_inodes) {
-        writer = mount.GetWriter();
-        unconfirmed_inodes_ = std::move(closed_inodes);
-        // The kernel itself makes all later moves.
-        std::erase_if(known_directories_, [this](const auto& entry) {
-          const Inode* inode = GetMetadata().FindInode(entry.first);
-          return inode == nullptr || inode->parent == entry.second.parent;
-        });
-        on_promoted();
-      });
+  co_return co_await size_notifier.FinishUpdates(write_drainer, [&](ClosedInodes closed_inodes) {
+    writer = mount.GetWriter();
+    unconfirmed_inodes_ = std::move(closed_inodes);
+    // The kernel itself makes all later moves.
+    std::erase_if(known_directories_, [this](const auto& entry) {
+      const Inode* inode = GetMetadata().FindInode(entry.first);
+      return inode == nullptr || inode->parent == entry.second.parent;
+    });
+    on_promoted();
+  });
 }
 
 }  // namespace cleat::cleatfs

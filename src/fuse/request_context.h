@@ -74,6 +74,10 @@ class RequestContext {
   bool HasUnconfirmedAttributes(InodeNumber number) const {
     return unconfirmed_inodes_.contains(number);
   }
+  bool MayHaveStaleOwner(InodeNumber number) const {
+    return HasUnconfirmedAttributes(number) &&
+           unconfirmed_inodes_.at(number).may_have_stale_access_state;
+  }
   void RecordAttributeReply(InodeNumber number, pid_t thread_id);
 
   Executor& executor;
@@ -96,7 +100,7 @@ class RequestContext {
   };
 
   std::unordered_map<InodeNumber, KnownDirectory> known_directories_;
-  std::set<InodeNumber> unconfirmed_inodes_;
+  ClosedInodes unconfirmed_inodes_;
 };
 
 }  // namespace cleat::cleatfs

@@ -208,7 +208,7 @@ bool SizeNotifier::AdmitEmptyRead(InodeNumber number, uint64_t offset, pid_t thr
 
 Task<Errno> SizeNotifier::ReloadIfStale(InodeNumber number, pid_t thread_id) {
   if (!NeedsReload(number)) co_return 0;
-  const Semaphore::Permit permit = co_await update_limit_.Acquire();
+  const ReloadPermits permits = co_await AcquireReloadPermits(number);
   // A directory may be renamed meanwhile.
   for (std::filesystem::path failed_path; NeedsReload(number);) {
     const std::filesystem::path path = BuildReloadPath(number);
@@ -295,7 +295,7 @@ Task<bool> SizeNotifier::ReloadThroughDescriptor(InodeNumber number, pid_t threa
 Task<Errno> SizeNotifier::ReloadThroughCaller(InodeNumber number, pid_t thread_id, bool uses_size) {
   if (HasPendingMove(number)) co_await Sleep(clock_, kReplyUseTimeout);
   co_await WaitForLookups(number);
-  const Semaphore::Permit permit = co_await update_limit_.Acquire();
+  const ReloadPermits permits = co_await AcquireReloadPermits(number);
   co_await WaitForBarriers(number);
   if (!NeedsReload(number) || !CanReloadThroughCaller(number, thread_id, uses_size))
     co_return ESTALE;
@@ -407,10 +407,19 @@ SizeNotifier::KnownInode* SizeNotifier::FindOpenInode(InodeNumber number) {
   return known != known_inodes_.end() && handle_counts_.contains(number) ? &known->second : nullptr;
 }
 
-Task<> SizeNotifier::WaitForUpdates() { co_await update_limit_.Acquire(); }
+// A notification makes the kernel discard only its own inode's replies, and no directory gets one.
+Task<SizeNotifier::ReloadPermits> SizeNotifier::AcquireReloadPermits(InodeNumber number) {
+  ReloadPermits permits;
+  permits.first = co_await reload_limit_.Acquire();
+  const Inode* inode = mount_.GetMetadata().FindInode(number);
+  if (inode == nullptr || !inode->IsDirectory()) permits.second = co_await update_limit_.Acquire();
+  co_return permits;
+}
+
+Task<> SizeNotifier::WaitForUpdates() { co_await AcquireReloadPermits(/*number=*/0); }
 
 Task<Errno> SizeNotifier::FinishUpdates(WriteDrainer& drainer,
-                                        Callback<void(std::set<InodeNumber>)> on_finished) {
+                                        Callback<void(ClosedInodes)> on_finished) {
   const auto needs_update = [this](const auto& entry) {
     return NeedsReload(entry.first) || NeedsRaise(entry.first);
   };
@@ -426,14 +435,19 @@ Task<Errno> SizeNotifier::FinishUpdates(WriteDrainer& drainer,
       if (known != nullptr && FindSize(number))
         known->stable_size_bytes = FindSize(number)->size_bytes;
     }
-    const Semaphore::Permit permit = co_await update_limit_.Acquire();
+    const ReloadPermits permits = co_await AcquireReloadPermits(/*number=*/0);
     if (std::ranges::none_of(handle_counts_, needs_update) && ListInodesToDrain().empty()) break;
   }
   std::vector<std::filesystem::path> stale_paths = ListStalePaths();
-  std::set<InodeNumber> closed_inodes;
-  for (const auto& [number, known] : std::exchange(known_inodes_, {})) {
-    if (!handle_counts_.contains(number)) closed_inodes.insert(number);
+  ClosedInodes closed_inodes;
+  for (const auto& [number, known] : known_inodes_) {
+    if (handle_counts_.contains(number)) continue;
+    // That of a symbolic link is not tracked, and a caller may not have applied its reply yet.
+    closed_inodes[number].may_have_stale_access_state = HasStaleAccessState(number) ||
+                                                        known.access_state == AccessState() ||
+                                                        known.has_access_state_from_caller;
   }
+  known_inodes_.clear();
   handle_counts_.clear();
   writable_inodes_.clear();
   barriers_.clear();
@@ -447,13 +461,21 @@ Task<Errno> SizeNotifier::FinishUpdates(WriteDrainer& drainer,
 
 std::vector<std::filesystem::path> SizeNotifier::ListStalePaths() const {
   std::vector<std::filesystem::path> paths = {BuildFileReloadPath(directory_)};
+  std::set<InodeNumber> stale_inodes;
   for (const auto& [number, known] : known_inodes_) {
+    if (HasStaleAccessState(number)) stale_inodes.insert(number);
     for (const auto& [parent, name] : known.entries) {
       const Inode* directory = mount_.GetMetadata().FindInode(parent);
-      if (directory != nullptr &&
-          (directory->FindEntry(name) != number || HasStaleAccessState(number))) {
+      if (directory != nullptr && directory->FindEntry(name) != number) {
         paths.push_back(BuildReloadPath(parent) / name);
       }
+    }
+  }
+  // The kernel may have none of their present names.
+  for (const auto& [parent, directory] : mount_.GetMetadata().GetInodes()) {
+    if (stale_inodes.empty()) break;
+    for (const auto& [name, number] : directory.entries) {
+      if (stale_inodes.erase(number) > 0) paths.push_back(BuildReloadPath(parent) / name);
     }
   }
   return paths;

@@ -12,6 +12,12 @@
 
 namespace cleat::cleatfs {
 
+// One that the kernel has at a promotion, without an open file. Its size there may be outdated.
+struct ClosedInode {
+  bool may_have_stale_access_state = false;  // Its mode, its owner or its parent.
+};
+using ClosedInodes = std::map<InodeNumber, ClosedInode>;
+
 // Maintains the kernel's sizes of a reader's open files, which SEEK_END returns and at which some
 // reads end, and its copies of what a path walk uses. A reply does not suffice, because the kernel
 // discards one that another update overlaps. Loop thread only. See
@@ -67,12 +73,13 @@ class SizeNotifier {
   // drains the writes that may have used others, and ends all tracking. `on_finished` then gets the
   // other inodes that the kernel has.
   // After that, makes the kernel drop its outdated names and permissions.
-  Task<Errno> FinishUpdates(WriteDrainer& drainer,
-                            Callback<void(std::set<InodeNumber>)> on_finished);
+  Task<Errno> FinishUpdates(WriteDrainer& drainer, Callback<void(ClosedInodes)> on_finished);
 
  private:
   // Mode, user ID, group ID, and a directory's parent.
   using AccessState = std::array<uint64_t, 4>;
+
+  using ReloadPermits = std::pair<Semaphore::Permit, Semaphore::Permit>;
 
   struct SizeVersion {
     uint64_t size_bytes = 0;
@@ -127,8 +134,10 @@ class SizeNotifier {
   std::optional<SizeVersion> FindSize(InodeNumber number) const;
   // Returns null unless the inode is open.
   KnownInode* FindOpenInode(InodeNumber number);
-  // The names that the kernel may have for an inode that has lost them, or has new permissions.
+  // The lost names that the kernel may have, and a name of each inode with new permissions.
   std::vector<std::filesystem::path> ListStalePaths() const;
+  // Excludes other reloads, and unless `number` is a directory also raises.
+  Task<ReloadPermits> AcquireReloadPermits(InodeNumber number);
   // These require that the inode exists.
   AccessState GetAccessState(InodeNumber number) const;
   std::filesystem::path BuildReloadPath(InodeNumber number) const;
@@ -169,7 +178,8 @@ class SizeNotifier {
   // By the ID of each thread whose last request has looked up a directory.
   std::map<pid_t, InodeNumber> directory_lookups_;
   std::map<pid_t, InodeNumber> announced_resizes_;  // Likewise, for PrepareResize.
-  Semaphore update_limit_{1};                       // Of raises and reloads.
+  Semaphore reload_limit_{1};                       // Precedes the next.
+  Semaphore update_limit_{1};                       // Of raises, and of reloads of files.
   Reload reload_;
   Condition reload_finished_;
   bool has_reload_failed_ = false;

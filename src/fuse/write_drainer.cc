@@ -72,7 +72,7 @@ InodeNumber WriteDrainer::ResolveName(pid_t thread_id, std::string_view name) {
 }
 
 bool WriteDrainer::RecordAttributeChange(pid_t thread_id, InodeNumber number) {
-  if (!last_lookups_.contains(thread_id)) return false;
+  if (!IsChild(thread_id)) return false;
   draining_inodes_.erase(number);
   return true;
 }

@@ -25,6 +25,7 @@ class WriteDrainer {
   // Whether the file's changes must be refused.
   bool IsDraining(InodeNumber number) const { return draining_inodes_.contains(number); }
 
+  bool IsChild(pid_t thread_id) const { return last_lookups_.contains(thread_id); }
   // Returns 0 unless this is a child's lookup, whose reply must name the returned inode.
   InodeNumber ResolveName(pid_t thread_id, std::string_view name);
   // For FUSE_SETATTR. Returns whether it is a child's, which must be refused.

@@ -1,6 +1,7 @@
 """Writes through the kernel's cache, by a descriptor whose O_DIRECT fcntl(2) has cleared."""
 
 import concurrent.futures
+import ctypes
 import errno
 import fcntl
 import mmap
@@ -162,7 +163,7 @@ def is_blocked_in_page_fault(descriptor):
 
 def test_pending_write_is_read_from_page_cache_of_reader():
     """K855: the same on a reader, which refuses the write. The write first asks for an extended
-    attribute, so the reader is paused later, during a page fault in the write's buffer.
+    attribute, so the reader is paused later, once the write has ended or faults in its buffer.
     Control: the write has ended before the read."""
     cluster = start_cluster()
     create_file_system(cluster)
@@ -174,10 +175,10 @@ def test_pending_write_is_read_from_page_cache_of_reader():
     pool = concurrent.futures.ThreadPoolExecutor()
     pause_processes([buffer_server.pid])
     write = pool.submit(os.pwrite, descriptor, buffer, 0)
-    assert poll_until(lambda: is_blocked_in_page_fault(descriptor))
+    assert poll_until(lambda: write.done() or is_blocked_in_page_fault(descriptor))
     pause_processes([] if IS_CONTROL else [mount.pid])
     resume_processes([buffer_server.pid])
-    if IS_CONTROL:
+    if IS_CONTROL or write.done():
         concurrent.futures.wait([write])
     else:
         wait_until_blocked_on_mount(os.getpid())
@@ -187,3 +188,22 @@ def test_pending_write_is_read_from_page_cache_of_reader():
     assert write.exception().errno == errno.EROFS
     check_outcome(read.result() in (b"oooo", None),
                   f"expected b'oooo' or EINVAL; got {read.result()}")
+
+
+def test_reader_shows_no_file_capability():
+    """K855: a reader reports that attribute only to the kernel's check before a change.
+    Control: the file is opened without O_DIRECT."""
+    cluster = start_cluster("--controllers", 1)
+    create_file_system(cluster)
+    write_and_sync(start_mount(cluster, "writer")[0] / "table", b"o")
+    path, _ = start_reader(cluster, has_passthrough=False)
+    descriptor = os.open(path / "table", os.O_RDWR | (0 if IS_CONTROL else os.O_DIRECT))
+    library = ctypes.CDLL(None, use_errno=True)
+    for buffer_bytes in (0, 64):
+        result = library.fgetxattr(descriptor, b"security.capability",
+                                   ctypes.create_string_buffer(64), ctypes.c_size_t(buffer_bytes))
+        check_outcome((result, ctypes.get_errno()) == (-1, errno.ENODATA),
+                      f"expected ENODATA; got {result} and errno {ctypes.get_errno()}")
+    cluster.run("promote", path)
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, 0)
+    assert os.pwrite(descriptor, b"N", 0) == 1

@@ -45,10 +45,11 @@ def test_refused_rename_deadlocks_reader(has_reloaded_move):
                   {rename.get_last_log_line()[:40]!r}""")
 
 
-def test_refused_rename_delays_other_opens():
+@pytest.mark.parametrize("change", ["append", "chmod"])
+def test_refused_rename_delays_other_opens(change):
     """K1132: the writer moves a directory and changes its mode. A process on the reader tries to
     move it back, while another keeps appending to a log on the writer and opening it on the reader.
-    Control: there is no such process."""
+    With `chmod`, it also changes the log's mode. Control: there is no such process."""
     cluster = start_cluster("--controllers", 1)
     create_file_system(cluster)
     writer, _ = start_mount(cluster, "writer")
@@ -65,5 +66,7 @@ def test_refused_rename_delays_other_opens():
     times_s = []
     while not times_s or rename.poll() is None:
         write_and_sync(writer / "log", b"x", len(times_s))
+        if change == "chmod":
+            (writer / "log").chmod(0o600 + len(times_s) % 2)
         times_s.append(measure_call((reader / "log").read_bytes)[1])
     check_outcome(max(times_s) < 0.5, f"expected reads within 0.5 s; one took {max(times_s):.1f} s")

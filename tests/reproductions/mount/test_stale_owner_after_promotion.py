@@ -1,5 +1,6 @@
 """A change of attributes through a descriptor that was opened before a promotion."""
 
+import ctypes
 import errno
 import os
 import stat
@@ -11,12 +12,15 @@ from testbed.mounts import create_file_system, start_mount
 from testbed.outcome import IS_CONTROL, check_outcome
 
 NOBODY_ID = 65534
+PR_SET_SECUREBITS, SECBIT_NO_SETUID_FIXUP = 28, 4
 
 
-def run_as_nobody(function):
-    """Return the errno of `function` in a child without privileges, or 0."""
+def run_as_nobody(function, keeps_capabilities=False):
+    """Return the errno of `function` in a child with that user's IDs, or 0."""
     pid = os.fork()
     if pid == 0:
+        if keeps_capabilities:
+            ctypes.CDLL(None).prctl(PR_SET_SECUREBITS, ctypes.c_ulong(SECBIT_NO_SETUID_FIXUP))
         os.setgroups([])
         os.setresgid(NOBODY_ID, NOBODY_ID, NOBODY_ID)
         os.setresuid(NOBODY_ID, NOBODY_ID, NOBODY_ID)
@@ -59,7 +63,7 @@ def test_former_owner_changes_mode_after_promotion(kind):
                   has uid {attributes.st_uid} and mode {stat.S_IMODE(attributes.st_mode):o}""")
 
 
-@pytest.mark.parametrize("variant", ["same-name", "renamed"])
+@pytest.mark.parametrize("variant", ["same-name", "renamed", "moved-mount-point"])
 def test_new_owner_changes_mode_after_promotion(variant):
     """K1070, K1131: an O_PATH descriptor of a file is open on a reader. The writer gives the file
     to `nobody`, and may rename it. After the promotion, `nobody` changes the mode through the
@@ -67,7 +71,9 @@ def test_new_owner_changes_mode_after_promotion(variant):
     cluster = start_cluster("--controllers", 1)
     create_file_system(cluster)
     writer, _ = start_mount(cluster, "writer")
-    reader, _ = start_mount(cluster, "reader", "--read-only")
+    reader, _ = start_mount(cluster, "parent/reader", "--read-only")
+    if variant == "moved-mount-point":
+        reader = reader.parent.rename(cluster.root / "renamed") / "reader"
     (writer / "target").touch()
     descriptor = os.open(reader / "target", os.O_PATH)
     os.chown(writer / "target", NOBODY_ID, NOBODY_ID)
@@ -78,3 +84,18 @@ def test_new_owner_changes_mode_after_promotion(variant):
         os.fstat(descriptor)
     error = run_as_nobody(lambda: os.chmod(f"/proc/self/fd/{descriptor}", 0o600))
     check_outcome(error == 0, f"expected the owner's chmod to succeed; got errno {error}")
+
+
+def test_capable_user_changes_mode_after_promotion():
+    """K1131: `nobody` has CAP_FOWNER, and changes the mode of root's directory through a descriptor
+    from before the promotion. Control: fstat(2) precedes that."""
+    cluster = start_cluster("--controllers", 1)
+    create_file_system(cluster)
+    (start_mount(cluster, "writer")[0] / "target").mkdir()
+    reader, _ = start_mount(cluster, "reader", "--read-only")
+    descriptor = os.open(reader / "target", os.O_RDONLY)
+    cluster.run("promote", reader)
+    if IS_CONTROL:
+        os.fstat(descriptor)
+    error = run_as_nobody(lambda: os.chmod(descriptor, 0o700), keeps_capabilities=True)
+    check_outcome(error == 0, f"expected chmod with CAP_FOWNER to succeed; got errno {error}")
