@@ -93,6 +93,7 @@ bool CheckpointWriter::ShouldMergeGenerations() const {
 Task<Status> CheckpointWriter::WriteCheckpoint(Seq limit_seq, uint64_t max_charge, bool is_retry) {
   ReplicaMetadata& next = metadata_.GetNext();
   CLEAT_CHECK(limit_seq <= records_.GetFinalSeq() && !next.copy_target);
+  image_.UpdateChangeTracking();
   SkipDeletedCuts();
   if (const SnapshotCut cut = FindNextCut(); !cut.IsEmpty()) {
     CLEAT_CO_RETURN_IF_ERROR(co_await layers_.ApplyCut(cut));

@@ -605,7 +605,9 @@ Task<Status> Image::InheritPage(uint64_t page_index, TablePage& table) {
 Seq Image::GetBlockSeq(const TablePage& table, uint64_t offset) const {
   const bool is_inherited = table.GetState(offset) == BlockState::kInherited;
   const Image& owner = is_inherited ? stack_.GetImage(table.GetOwner(offset)) : *this;
-  return std::min(table.GetSeq(offset), owner.max_seq_);
+  const Seq seq = std::min(table.GetSeq(offset), owner.max_seq_);
+  const std::optional<BlockChangeTracker>& tracker = stack_.GetChangeTracker();
+  return tracker ? std::min(seq, tracker->GetSeqBound(offset)) : seq;
 }
 
 Task<Result<std::vector<BlockRun>>> Image::ListChangedRuns(ByteRange range, ChangeFilter filter) {

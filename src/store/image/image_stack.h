@@ -1,9 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/concurrency.h"
+#include "store/image/block_change_tracker.h"
 #include "store/image/block_table.h"
 
 namespace cleat {
@@ -26,6 +28,8 @@ class ImageStack {
   size_t CountSharedLayers() const;
   // Covers every read of the images.
   OperationBarrier& GetReaders() { return readers_; }
+  // Covers every update of the images, if it is set. See ReplicaImage::UpdateChangeTracking.
+  std::optional<BlockChangeTracker>& GetChangeTracker() { return change_tracker_; }
 
   // The previous head, if any, becomes a frozen layer.
   void PushHead(std::shared_ptr<Image> image);
@@ -42,6 +46,7 @@ class ImageStack {
   // A bit for each table page that a frozen layer has or had, so that holes need no search.
   std::vector<uint64_t> frozen_pages_;
   OperationBarrier readers_;
+  std::optional<BlockChangeTracker> change_tracker_;
 };
 
 }  // namespace cleat

@@ -176,6 +176,7 @@ void ImageUpdate::SetBlock(TablePage& table, uint64_t offset, BlockState state,
                            BlockChecksum checksum, Seq seq, bool is_freed) {
   const BlockState old_state = table.GetState(offset);
   table.SetBlock(offset, state, checksum, seq);
+  if (auto& tracker = image_.stack_.GetChangeTracker()) tracker->RecordChange(offset, seq);
   if (state == BlockState::kDamaged) damage_.Insert({offset, kBlockBytes});
   added_block_count_ += int64_t{IsAllocated(state)} - int64_t{IsAllocated(old_state)};
   if (is_freed || MayUseBothSlots(state)) return;

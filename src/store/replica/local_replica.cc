@@ -68,6 +68,7 @@ void LocalReplica::FinishRecovery(absl::btree_set<std::string>& files) {
       next.image.has_version1_pages || next.hints.scrub_time == kOverdueScrubTime) {
     next.hints.AddOrigins(ImageOrigins(next.replica_id), 0);  // The upgrade saves it.
   }
+  image_.UpdateChangeTracking();
   damage_.RecoverDamage();
   RefreshState();
 }

@@ -51,6 +51,16 @@ Seq ReplicaImage::GetSeq() const {
   return std::max(metadata_.GetDurable().checkpoint.seq, metadata_.GetNext().applying_seq);
 }
 
+void ReplicaImage::UpdateChangeTracking() {
+  const ReplicaMetadata& next = metadata_.GetNext();
+  std::optional<BlockChangeTracker>& tracker = stack_.GetChangeTracker();
+  if (!next.hints.IsUnverified()) {
+    tracker.reset();
+  } else if (!tracker) {
+    tracker.emplace(std::max({next.checkpoint.seq, next.applying_seq, next.image_valid_at}));
+  }
+}
+
 void ReplicaImage::SetApplying(std::shared_ptr<const CheckpointOverlay> overlay, Seq seq) {
   ReplicaMetadata& next = metadata_.GetNext();
   CLEAT_CHECK(is_locked_);
