@@ -545,7 +545,7 @@ Task<Result<BlockRun>> Image::FindRun(ByteRange range, Seq changed_after) {
   auto loaded = co_await LoadPage(page_index);
   if (loaded.status().code() == StatusCode::kIoError) {
     co_return BlockRun{ByteRange::FromBounds(range.offset, end), summary_.GetSeqBound(page_index),
-                       /*has_data=*/true};
+                       /*has_data=*/true, /*has_unreadable_page=*/true};
   }
   CLEAT_CO_ASSIGN_OR_RETURN(const auto page, std::move(loaded));
   const TablePage& table = page->table;

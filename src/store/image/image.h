@@ -53,7 +53,7 @@ struct BlockRun {
   ByteRange range;
   Seq seq = 0;  // No record after this seq changed them.
   bool has_data = false;
-  bool has_unreadable_page = false;  // Only from ListChangedRuns. The other two are then bounds.
+  bool has_unreadable_page = false;  // The other two are then bounds.
 };
 
 // Selects what has changed above some layer. By default it selects all data, and no hole.

@@ -63,6 +63,20 @@ Task<Status> ExportRun(const ChunkView& view, TransferRun& run, char* output,
   co_return Status();
 }
 
+// The scan lists all blocks of an unreadable table page as changed data. If the page was readable
+// for their reads, the receiver would store its holes and its unchanged blocks too.
+Status CheckUnscannedRuns(const std::vector<BlockRun>& runs, const ExportedBlocks& exported) {
+  for (const BlockRun& run : runs) {
+    if (run.has_unreadable_page && run.range.Overlaps(exported.blocks.range) &&
+        !exported.damage.Contains(run.range)) {
+      CLEAT_COVER("store_export_met_brief_table_error");
+      return {StatusCode::kUnavailable, "the block table at offset {} was briefly unreadable",
+              run.range.offset};
+    }
+  }
+  return {};
+}
+
 // Allocates `blocks.encoded`, and returns the part of it that takes the data of `runs`.
 Buffer AllocateTransfer(ImageBlocks& blocks, const std::vector<TransferRun>& runs) {
   const uint64_t data_offset = sizeof(TransferHeader) + runs.size() * sizeof(TransferRun);
@@ -217,6 +231,8 @@ Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, const Checkpoin
     runs.erase(run, runs.end());
     std::copy(data.data(), output, AllocateTransfer(exported.blocks, runs).data());
   }
+  if (policy != DamagePolicy::kOmitData)
+    CLEAT_CO_RETURN_IF_ERROR(CheckUnscannedRuns(scan.runs, exported));
   if (exported.damage.IsEmpty()) {
     EncodeRuns(exported.blocks, runs, kTransferFormatVersion);
   } else if (policy == DamagePolicy::kMark) {

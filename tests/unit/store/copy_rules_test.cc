@@ -46,7 +46,7 @@ TEST_F(CopyRulesTest, RepairFromBeforeTheCheckpointIsRefused) {
 }
 
 // K1205. The source cannot read its table page for the scan, and can for the blocks.
-TEST_F(CopyRulesTest, DISABLED_BriefReadErrorOfTheSourceCopiesNoHoleAsData) {
+TEST_F(CopyRulesTest, BriefReadErrorOfTheSourceCopiesNoHoleAsData) {
   bool has_read_failed = false;
   for (Duration duration = 10us; duration < 10ms; duration += 10us) {
     Restart();  // Empties the cache.
