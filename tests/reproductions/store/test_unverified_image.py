@@ -18,6 +18,8 @@ from testbed.units import BLOCK_SIZE, GIB, MIB
 
 WRITTEN_OFFSETS = [*range(2 * MIB, 32 * MIB, 2 * MIB), *range(0, 20 * 128 * MIB, 128 * MIB)]
 
+COMMON_PREFIX = b"old"  # Of the pages "old" and "older", so a write of it changes neither.
+
 
 def load_old_cluster(scrub_rate="1MiB"):
     """The low scrub rate stands for a disk with many chunks."""
@@ -128,11 +130,12 @@ def test_snapshot_of_replaced_image_serves_stale_data():
     cluster.verify_volume()
 
 
-@pytest.mark.parametrize("variant", ["rebuilt", "lagging"])
+@pytest.mark.parametrize("variant", ["rebuilt", "lagging", "partial-write"])
 def test_copy_of_replaced_image_outvotes_intact_member(variant):
     """K292: each member has another outdated block, and the last one stops after the upgrade.
-    It then copies blocks from the primary, and `volume verify` runs. The lagging one copies the
-    outdated block because the next one was written. Control: no block is outdated."""
+    It then copies blocks from the primary, and `volume verify` runs. It copies the primary's
+    outdated block if it is rebuilt, or if a part of that block was written. With `lagging`, only the
+    next block was written. Control: no block is outdated."""
     cluster = load_old_cluster("4KiB")
     offsets = WRITTEN_OFFSETS[-3:]
     if not IS_CONTROL:
@@ -142,7 +145,10 @@ def test_copy_of_replaced_image_outvotes_intact_member(variant):
     cluster.stop_node(receiver)
     writer = Volume(is_writer=True, timeout_s=60)
     for offset in offsets[:2]:
-        writer.write_checked(offset + BLOCK_SIZE, b"n" * BLOCK_SIZE)
+        if variant == "partial-write":
+            writer.write_checked(offset, COMMON_PREFIX)
+        else:
+            writer.write_checked(offset + BLOCK_SIZE, b"n" * BLOCK_SIZE)
     for _ in range(32):  # Forces a checkpoint despite the absent member.
         writer.write_checked(5 * GIB, b"y" * MIB)
     if variant == "rebuilt":
@@ -153,6 +159,8 @@ def test_copy_of_replaced_image_outvotes_intact_member(variant):
     labels = read_labels(offsets)
     # One member and its copy against the other member is a tie.
     expected = ["old"] * 3 if IS_CONTROL else ["corrupt data", "corrupt data", "old"]
+    if variant == "lagging":
+        expected[CHUNKSERVERS.index(cluster.get_primary())] = "old"
     check_outcome([label.partition(":")[0] for label in labels] == expected,
                   f"expected {expected}; got {labels}")
     write_pages(writer, dict.fromkeys(offsets, "old"))
@@ -220,10 +228,10 @@ def test_second_snapshot_keeps_outdated_hole():
                   f"expected no hole; got {[(r[0], r[1][:8]) for r in reads]}")
 
 
-def restart_with_copy(cluster, name, writer, offset):
+def restart_with_copy(cluster, name, writer, offset, data=b"n" * BLOCK_SIZE):
     """Node `name` misses a write at `offset`, and more records than the log retains."""
     cluster.stop_node(name)
-    writer.write_checked(offset, b"n" * BLOCK_SIZE)
+    writer.write_checked(offset, data)
     for _ in range(32):
         writer.write_checked(5 * GIB, b"y" * MIB)
     cluster.start_child_node(name)
@@ -245,9 +253,11 @@ def test_reads_of_upgraded_volume_wait_for_third_member():
     check_outcome(labels == ["old"], f"expected a read from two members; got {labels}")
 
 
-def test_two_copies_replace_both_intact_blocks():
-    """K1012: each member has another outdated block. Each backup in turn copies the primary's,
-    although the first copy has left the chunk damaged. Control: `volume verify` comes first."""
+@pytest.mark.parametrize("variant", ["next-block", "partial-write"])
+def test_two_copies_replace_both_intact_blocks(variant):
+    """K1012: each member has another outdated block. Each backup in turn misses a write of the
+    block after the primary's, or of a part of that block itself, and catches up by a copy. The
+    first copy leaves the chunk damaged. Control: `volume verify` comes first."""
     cluster = load_old_cluster("4KiB")
     forge_one_block_on_each_member(cluster)
     start_upgraded_nodes(cluster)
@@ -256,9 +266,10 @@ def test_two_copies_replace_both_intact_blocks():
     offset = WRITTEN_OFFSETS[-3:][CHUNKSERVERS.index(cluster.get_primary())]
     writer = Volume(is_writer=True, timeout_s=60)
     first, second = cluster.get_backups()
-    restart_with_copy(cluster, first, writer, offset + BLOCK_SIZE)
+    write = (offset + BLOCK_SIZE,) if variant == "next-block" else (offset, COMMON_PREFIX)
+    restart_with_copy(cluster, first, writer, *write)
     assert IS_CONTROL or not cluster.is_healthy()
-    restart_with_copy(cluster, second, writer, offset + BLOCK_SIZE)
+    restart_with_copy(cluster, second, writer, *write)
     labels = read_labels([offset])
     check_outcome(labels != ["older"], "expected no outdated block")
 
@@ -289,6 +300,20 @@ def test_image_that_previous_release_upgraded_serves_stale_data():
     start_upgraded_nodes(cluster)
     labels = read_labels(WRITTEN_OFFSETS[-3:])
     check_outcome(labels == ["old"] * 3, f"expected no outdated block; got {labels}")
+
+
+def test_copy_by_previous_release_outvotes_intact_member():
+    """K1013: release 0.3.0 has upgraded the images. Two members have one outdated block, as if one
+    had copied it from the other's replaced file. Control: only one has it."""
+    cluster = load_fixture("upgraded-pages", "--log-size", "16MiB", "--scrub-rate", "4KiB",
+                           "--scrub-interval", "1000000h")
+    offset = WRITTEN_OFFSETS[-1]
+    for name in CHUNKSERVERS[:1 if IS_CONTROL else 2]:
+        forge_first_block(find_image(cluster, name), offset, make_page("older")[:BLOCK_SIZE])
+    start_upgraded_nodes(cluster)
+    labels = read_labels([offset])
+    assert not IS_CONTROL or labels == ["old"]
+    check_outcome(labels != ["older"], "expected no outdated block")
 
 
 def test_reads_of_uncompared_copy_wait_for_third_member():

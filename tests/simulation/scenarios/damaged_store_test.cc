@@ -208,6 +208,21 @@ TEST_F(DamagedStoreTest, OnlyTheFileIdOfTheCurrentLogAdmitsDamagedLogAndIdentity
   EXPECT_TRUE(cluster->RunUntil([&] { return node.is_ready; }, 30s));
 }
 
+// K874. The node's disk is intact, and is not mounted.
+TEST_F(DamagedStoreTest, DISABLED_BlockLevelCopyWithDamagedLogAndIdentityIsRefused) {
+  Node& node = *FindBackups()[0];
+  SimulatedDrive& drive = node.machine.GetDrive();
+  const DriveSnapshot block_level_copy = drive.TakeSnapshot();
+  ASSERT_TRUE(IsOk(cluster->RunTask(OpenClient(AccessMode::kWriter).Write({0, 1}))));
+  simulation.RunFor(2s);
+  node.machine.LosePower();
+  drive.RestoreSnapshot(block_level_copy);
+  drive.FindFile(GetLogFileName(0))->Truncate(0);
+  node.disk_change = DiskChange::kUnmounted;
+  RestartWithDamagedIdentity(node);
+  EXPECT_FALSE(cluster->RunUntil([&] { return node.is_ready; }, 20s)) << "the copy was admitted";
+}
+
 TEST_F(DamagedStoreTest, CopyOfCurrentDiskWithDamagedIdentityIsAdmitted) {
   Node& node = *FindBackups()[0];
   node.machine.LosePower();

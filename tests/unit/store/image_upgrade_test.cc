@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "store/store_files.h"
+#include "store/transfer/block_encoding.h"
 #include "unit/store/test_store.h"
 
 namespace cleat {
@@ -87,6 +88,14 @@ class ImageUpgradeTest : public StoreFixture {
     for (const uint64_t offset : kFixtureOffsets) EXPECT_EQ(Read({offset, 5}), expected) << offset;
   }
 
+  std::vector<ByteRange> ListCopiedRanges(Seq changed_after) {
+    const ImageBlocks blocks =
+        *Await(replica_->GetBlockTransfer().ReadImage(kWholeChunk, changed_after, kMiB));
+    RangeSet ranges;
+    for (const ByteRange range : ListExportedRanges(blocks.encoded.view())) ranges.Insert(range);
+    return ranges.GetRanges();
+  }
+
   void ExpectUpgradeCompletes(std::string_view expected = "first") {
     RunUntilIdle();
     Restart();
@@ -134,6 +143,39 @@ TEST_F(ImageUpgradeTest, CopyOfUpgradedImageTakesItsOrigins) {
   Restart();
   EXPECT_FALSE(replica_->GetHints().GetOrigins(range).IsIndependentOf(blocks.origins));
   EXPECT_FALSE(replica_->GetHints().GetOrigins(range).IsIndependentOf(own));
+}
+
+// K1012. The first four blocks share a seq. The first has data, and the others are holes.
+TEST_F(ImageUpgradeTest, CatchUpCopiesExactlyTheChangedBlocks) {
+  using Ranges = std::vector<ByteRange>;
+  OpenFixture();
+  last_seq_ = kFixtureSeq;
+  Write(kBlockBytes, "newer");
+  RunCheckpoint();
+  EXPECT_EQ(ListCopiedRanges(kFixtureSeq), (Ranges{{kBlockBytes, kBlockBytes}}));
+  EXPECT_EQ(ListCopiedRanges(kFixtureSeq - 1).front(), (ByteRange{0, 4 * kBlockBytes}));
+  Discard({0, kBlockBytes});
+  RunCheckpoint();
+  EXPECT_EQ(ListCopiedRanges(kFixtureSeq), (Ranges{{0, 2 * kBlockBytes}}));
+  // After a restart, only the table knows the earlier changes.
+  Restart();
+  Write(3 * kBlockBytes, "newer");
+  RunCheckpoint();
+  EXPECT_EQ(ListCopiedRanges(last_seq_ - 1), (Ranges{{3 * kBlockBytes, kBlockBytes}}));
+  EXPECT_EQ(ListCopiedRanges(kFixtureSeq), (Ranges{{0, 4 * kBlockBytes}}));
+}
+
+// K1012
+TEST_F(ImageUpgradeTest, CatchUpCopiesBlocksThatTheSourceHasCopied) {
+  OpenFixture();
+  last_seq_ = kFixtureSeq;
+  Write(kBlockBytes, "newer");
+  RunCheckpoint();
+  const ImageBlocks blocks =
+      *Await(replica_->GetBlockTransfer().ReadImage(kWholeChunk, kFixtureSeq, kMiB));
+  OpenFixture();
+  EXPECT_OK(Await(replica_->GetBlockTransfer().WriteImage(blocks)));
+  EXPECT_EQ(ListCopiedRanges(kFixtureSeq), (std::vector<ByteRange>{{kBlockBytes, kBlockBytes}}));
 }
 
 TEST(ImageOriginsTest, SetsAreIndependentUnlessTheyMayShareAReplica) {
