@@ -1,12 +1,14 @@
-# K1205: A brief read error makes a copy send holes as data (open)
+# K1205: A brief read error made a copy send holes as data
 
 **Found by** the simulator's audit of freed space, in seed 4785 with `--faults clones`.
 
 **Symptom.** An image had 32 allocated blocks of zeros at the start of each of two table spans. Its contents were right.
 
-**Cause.** `Image::FindRun` reports the span of an unreadable table page as data, so that the read of the blocks reports the damage. If the page is readable by then, that read returns zeros for the holes, and the receiver stores them.
-Each failed read costs one run of at most 256 KiB, and a page spans 2 MiB. The space stays allocated until the range is discarded.
+**Cause.** `Image::FindRun` reports the span of an unreadable table page as data, so that the read of the blocks reports the damage. If the page was readable by then, that read returned zeros for the holes, and the receiver stored them.
 
-**Why it is open.** The export would have to scan such a run again after its read, beside the rules for damage (V3), on which the copy of an unreadable page depends. It was not attempted.
+**Fix.** Such a run is marked. Unless the read finds all of it damaged, the export fails with a transient error, and the receiver repeats the step. A page that stays unreadable takes the same path as before (V3).
+A digest ignores blocks of zeros, and a merge already refused such runs.
 
-**Test.** The expected failure `CopyRulesTest.BriefReadErrorOfTheSourceCopiesNoHoleAsData`.
+**Cost.** One repeated step for each such error.
+
+**Test.** `CopyRulesTest.BriefReadErrorOfTheSourceCopiesNoHoleAsData`, which was the expected failure.

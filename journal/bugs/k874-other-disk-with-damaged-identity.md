@@ -16,4 +16,8 @@ after `cleat node replace-disk`, the restored chunks waited for the earlier disk
 
 A node that only `--nodes` or a summary names has no known disk, so any damaged directory counts as its own. It is not erased before every chunk is verified.
 
+**What is left.** A block-level copy whose identity file and log are both damaged is admitted. Its file ID is the real disk's, and nothing else that the node reads differs from the real disk with the same damage.
+Refusing both would make every such disk wait for an operator, which the attempt above showed to block restores. The copy is erased only once its chunks have two other replicas in sync.
+The expected failure is `DamagedStoreTest.BlockLevelCopyWithDamagedLogAndIdentityIsRefused`; `OnlyTheFileIdOfTheCurrentLogAdmitsDamagedLogAndIdentity` requires the opposite for the real disk.
+
 **Tests.** `WitnessTest.DirectoryOfAnotherNodeWithADamagedIdentityIsRefused`, and `test_former_disk_with_damaged_identity_is_admitted` with real processes. `DamagedDirectoryThatNamesNoDiskIsRefused` shows the rest.
