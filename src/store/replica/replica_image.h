@@ -32,7 +32,8 @@ class ReplicaImage {
   // The blocks, overlaid with GetApplying, reflect every record through this seq.
   Seq GetSeq() const;
   // V6. Starts or ends the BlockChangeTracker, which runs while the blocks have origins. A copy
-  // would otherwise replace the receiver's intact block with an outdated one whose neighbor changed.
+  // would otherwise replace the receiver's intact block with an outdated one whose neighbor
+  // changed.
   void UpdateChangeTracking();
 
   // The records above the checkpoint through ReplicaMetadata::applying_seq, or null. Every read

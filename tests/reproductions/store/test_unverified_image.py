@@ -134,8 +134,8 @@ def test_snapshot_of_replaced_image_serves_stale_data():
 def test_copy_of_replaced_image_outvotes_intact_member(variant):
     """K292: each member has another outdated block, and the last one stops after the upgrade.
     It then copies blocks from the primary, and `volume verify` runs. It copies the primary's
-    outdated block if it is rebuilt, or if a part of that block was written. With `lagging`, only the
-    next block was written. Control: no block is outdated."""
+    outdated block if it is rebuilt, or if a part of that block was written. With `lagging`, only
+    the next block was written. Control: no block is outdated."""
     cluster = load_old_cluster("4KiB")
     offsets = WRITTEN_OFFSETS[-3:]
     if not IS_CONTROL:
