@@ -76,7 +76,7 @@ class Experiment:
         # Balancing is off, so that every change of an epoch is due to a fault.
         start_s = measure_seconds(partial(
             cluster.run_dev_command, "up", "--chunkservers", options.nodes, "--racks",
-            options.racks, "--log-size", "4MiB", "--polling=false",
+            options.racks, "--log-size", options.log_size, "--polling=false",
             "--balance-interval", "1h", *(["--plaintext"] if options.plaintext else [])))
         largest, *others = plan_volumes(options.volumes, options.chunks, options.max_volume_chunks,
                                         options.write_rate)
@@ -208,6 +208,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--racks", type=int, default=30)
     parser.add_argument("--volumes", type=int, help="default: 20 for every 3 nodes")
     parser.add_argument("--chunks", type=int, help="default: 20 for each volume")
+    parser.add_argument("--log-size", default="4MiB", help="about 1 MiB for each 100 replicas")
     parser.add_argument("--handles-per-volume", type=int, default=6)
     parser.add_argument("--handles-per-client", type=int, default=2,
                         help="the controller needs one file descriptor for each client")

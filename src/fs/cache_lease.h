@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fs/coalesced_call.h"
+#include "base/coalesced_call.h"
 #include "fs/file_system.h"
 #include "io/clock.h"
 

@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "fs/coalesced_call.h"
+#include "base/coalesced_call.h"
 #include "fs/file_system.h"
 #include "fs/journal_reader.h"
 

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "base/coalesced_call.h"
 #include "client/volume.h"
-#include "fs/coalesced_call.h"
 #include "io/clock.h"
 
 namespace cleat::cleatfs {

@@ -50,6 +50,7 @@ class SimulatedEtcd::Client final : public MetadataStore {
       : etcd_(etcd), loop_(std::move(loop)), name_(std::move(name)) {}
 
   Task<Result<RangePage>> ReadRange(RangeRequest request) override {
+    ++etcd_.read_count_;
     return Call<Result<RangePage>>([&etcd = etcd_, request = std::move(request)] {
       return etcd.contents_.ReadRange(request);
     });

@@ -46,6 +46,7 @@ class SimulatedEtcd {
   void ReplaceContents(RevisionStore contents) { contents_ = std::move(contents); }
 
   const RevisionStore& GetContents() const { return contents_; }
+  uint64_t GetReadCount() const { return read_count_; }
   // `observer` runs after each transaction that is applied.
   void SetCommitObserver(Callback<void(const Transaction&)> observer) {
     commit_observer_ = std::move(observer);
@@ -72,6 +73,7 @@ class SimulatedEtcd {
   EtcdOptions options_;
   RevisionStore contents_;
   bool available_ = true;
+  uint64_t read_count_ = 0;
   std::set<std::string> unreachable_clients_;
   SessionId next_session_id_ = 1;
   std::map<SessionId, Session> sessions_;

@@ -77,4 +77,10 @@ Task<> Leadership::ConfirmKey() {
   }
 }
 
+Task<Status> Leadership::CheckKey() {
+  const Result<KeyValue> key = co_await ReadKey(store_, std::string(kLeaderKey));
+  if (key.ok() && key->mod_revision == revision_) co_return Status();
+  co_return Status(StatusCode::kNotLeader, "not the leader, or etcd is unreachable");
+}
+
 }  // namespace cleat

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <string>
 
+#include "base/coalesced_call.h"
 #include "base/synchronization.h"
 #include "controller/metadata/metadata_store.h"
 #include "io/runtime.h"
@@ -29,6 +30,9 @@ class Leadership {
   Revision GetRevision() const { return revision_; }
   SessionId GetSession() const { return session_; }
   bool IsConfirmed() const;
+  // Succeeds if no other controller has led before this call. Concurrent calls share a read, so
+  // that clients cannot overload etcd.
+  Task<Status> CheckIsLatest() { return key_check_.Call(); }
   // The leadership ends if the store is later found behind `revision`.
   void RecordCommit(Revision revision) { known_revision_ = std::max(known_revision_, revision); }
   bool HasEnded() const { return ended_.IsSet(); }
@@ -39,6 +43,7 @@ class Leadership {
  private:
   Task<> RenewSession();
   Task<> ConfirmKey();
+  Task<Status> CheckKey();
 
   Runtime& runtime_;
   MetadataStore& store_;
@@ -49,6 +54,7 @@ class Leadership {
   Promise<> ended_;
   Task<> renewer_;
   Task<> confirmer_;
+  CoalescedCall key_check_{[this] { return CheckKey(); }};
 };
 
 }  // namespace cleat

@@ -174,7 +174,8 @@ Task<Result<proto::VolumeRoutes>> OpenVolume(LeaderContext& context, RestoreVeri
     co_await WaitUntilWritable(context, request.name());
   }
   if (request.is_size_check()) {
-    CLEAT_CO_RETURN_IF_ERROR(co_await ConfirmLeadership(context));
+    // Another leader may have resized the volume.
+    CLEAT_CO_RETURN_IF_ERROR(co_await context.leadership.CheckIsLatest());
     co_await WaitUntilWritable(context, request.name());
   }
   CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* volume,

@@ -1,6 +1,5 @@
 #include "controller/volumes/writer_epochs.h"
 
-#include "controller/metadata/metadata_keys.h"
 #include "controller/placement/chunk_rules.h"
 #include "rpc/heartbeat_methods.h"
 
@@ -96,12 +95,6 @@ WriterEpoch GetWriterEpochOfNewChunks(const proto::VolumeRecord& volume) {
   const proto::CheckedEpochs& epochs = volume.checked_epochs();
   const bool is_known = HasCheckedEpochs(volume) && epochs.size_bytes() == volume.size_bytes();
   return is_known ? epochs.base_epoch() : volume.writer_epoch();
-}
-
-Task<Status> ConfirmLeadership(LeaderContext& context) {
-  const Result<KeyValue> key = co_await ReadKey(context.store, std::string(kLeaderKey));
-  if (key.ok() && key->mod_revision == context.leadership.GetRevision()) co_return Status();
-  co_return Status(StatusCode::kNotLeader, "not the leader, or etcd is unreachable");
 }
 
 }  // namespace cleat

@@ -28,7 +28,5 @@ WriterEpoch GetWriterEpochOfNewChunks(const proto::VolumeRecord& volume);
 void SetRecoveredChunkCount(proto::VolumeRecord& volume, uint64_t chunk_count);
 // Returns the last writer epoch whose open may not have known of the restored chunk.
 WriterEpoch GetWriterEpochOfRecoveredChunk(const proto::VolumeRecord& volume, uint64_t index);
-// Succeeds if no other controller has led, and so resized a volume, before this call.
-Task<Status> ConfirmLeadership(LeaderContext& context);
 
 }  // namespace cleat

@@ -156,5 +156,21 @@ TEST_F(FirstLeaderTest, IsReplacedIfNoNodeCanRegisterWithIt) {
   EXPECT_EQ(GetClusterStatus().live_node_count(), 3);
 }
 
+// K1290. Each concurrent read takes a connection to etcd, and thousands cost the leader its
+// session.
+TEST_F(ClusterTest, ConcurrentSizeChecksShareTheirEtcdReads) {
+  StartWithVolume(3, 3);
+  proto::OpenVolumeRequest request;
+  request.set_name("v");
+  request.set_is_size_check(true);
+  const uint64_t initial_read_count = etcds_.back().GetReadCount();
+  std::deque<Task<Result<proto::VolumeRoutes>>> calls;
+  while (calls.size() < 4000) {
+    calls.push_back(administrator_->controllers.Call(kOpenVolume, request, 60s, 10s));
+  }
+  for (auto& call : calls) ASSERT_TRUE(simulation_.RunUntilDone(std::move(call)).ok());
+  EXPECT_LT(etcds_.back().GetReadCount() - initial_read_count, 100);
+}
+
 }  // namespace
 }  // namespace cleat

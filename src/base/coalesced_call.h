@@ -6,7 +6,7 @@
 #include "base/status.h"
 #include "base/task.h"
 
-namespace cleat::cleatfs {
+namespace cleat {
 
 // Runs an operation for many callers, one run at a time. Not thread-safe.
 class CoalescedCall {
@@ -35,4 +35,4 @@ class CoalescedCall {
   Task<> runner_;
 };
 
-}  // namespace cleat::cleatfs
+}  // namespace cleat
