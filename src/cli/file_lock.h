@@ -10,7 +10,8 @@ namespace cleat {
 
 enum class LockMode : uint8_t {
   kExclusive,
-  kShared,  // Creates nothing, and needs only permission to read.
+  kShared,     // Creates nothing, and needs only permission to read.
+  kDirectory,  // Exclusive, and otherwise as kShared. Unlike a file, it gets no caller's owner.
 };
 
 // Creates `path` if it is absent, and locks it until the descriptor closes. Fails with kConflict if

@@ -1,6 +1,7 @@
 """A credential reaches only its own cluster, and a revoked one does not reach etcd."""
 
 import fcntl
+import os
 import shutil
 import signal
 import subprocess
@@ -76,17 +77,54 @@ def test_revocation_keeps_the_ids_of_a_concurrent_one(shared_cluster, directory)
     own = shutil.copytree(shared_cluster.directory / "credentials", directory / "own")
     other = shutil.copytree(own, directory / "other")
     shared_cluster.run("credentials", "revoke", "--dir", other, "--id", "0000000000001085")
-    with open(own / "revocations.lock", "w") as lock:
+    lock = os.open(own, os.O_RDONLY)
+    try:
         fcntl.flock(lock, fcntl.LOCK_EX)
         process = subprocess.Popen([CLEAT, "credentials", "revoke", "--dir", own,
                                     "--id", "0000000000002085"])
         with pytest.raises(subprocess.TimeoutExpired):
             process.wait(2)
         shutil.copy(other / "etcd-revoked.crl", own)
+    finally:
+        os.close(lock)
     assert process.wait(60) == 0
     text = run_program("openssl", "crl", "-inform", "DER", "-in", own / "etcd-revoked.crl",
                        "-noout", "-text").stdout
     assert "Serial Number: 1085" in text and "Serial Number: 2085" in text
+
+
+def test_revocation_leaves_no_lock_file(shared_cluster, directory):
+    """K1231. One that root had created kept the directory's owner out."""
+    own = shutil.copytree(shared_cluster.directory / "credentials", directory / "own",
+                          ignore=shutil.ignore_patterns("*.lock"))
+    paths = set(own.iterdir())
+    shared_cluster.run("credentials", "revoke", "--dir", own, "--id", "0000000000001231")
+    assert set(own.iterdir()) == paths
+
+
+def test_unwritable_etcd_list_is_reported(shared_cluster, directory):
+    """K1231. A failed rotation also keeps the credential, whose ID it has not printed."""
+    own = shutil.copytree(shared_cluster.directory / "credentials", directory / "own")
+    bundle = directory / "member"
+    get_report("credentials", "issue", "--dir", own, "--role", "etcd", "--hosts", "127.0.0.1",
+               "--output", bundle)
+    credential = (bundle / "etcd-credential.pem").read_bytes()
+    (own / "etcd-revoked.crl").unlink()
+    (own / "etcd-revoked.crl/entry").mkdir(parents=True)
+    assert "etcd-revoked.crl" in get_error("credentials", "rotate", "--dir", own, bundle)
+    assert (bundle / "etcd-credential.pem").read_bytes() == credential
+    assert "was revoked, but not in etcd's list" in get_error(
+        "credentials", "revoke", "--dir", own, "--id", "0000000000002231")
+
+
+def test_replacement_directory_rotates_its_bundles(directory):
+    """K1232."""
+    own = directory / "own"
+    get_report(*CREATE, "--dir", own, "--controllers", "127.0.0.1:7000")
+    (own / "directory-id").write_text("0000000000001232\n")
+    for bundle in ("administrator", "controller-1", "etcd-1", "chunkservers/a"):
+        assert "previous_credential_id" in get_report(
+            "credentials", "rotate", "--dir", own, own / bundle)
 
 
 def test_bundle_of_another_cluster_is_refused(shared_cluster, volume_name, directory):

@@ -80,7 +80,7 @@ Result<uint64_t> CredentialDirectory::ReadId() const {
 }
 
 Result<UniqueFd> CredentialDirectory::LockEtcdRevocationList() const {
-  return LockFile(path_ / "revocations.lock", kRevocationLockTimeout);
+  return LockFile(path_ / ".", kRevocationLockTimeout, LockMode::kDirectory);
 }
 
 Status CredentialDirectory::RewriteEtcdRevocationList() const {
@@ -114,8 +114,12 @@ Status CredentialDirectory::CheckOwnsCredential(const BundleFiles& files,
     if (!is_signed) continue;
     // The previous authority had its own directory. The replacement of a lost directory gets that
     // one's ID after it has issued the bundles inside it.
-    if (std::error_code error; authority != path_ / files.authority ||
-                               fs::equivalent(credential.parent_path() / "..", path_, error)) {
+    const auto has_bundle = [&](const fs::path& parent) {
+      std::error_code error;
+      return fs::equivalent(credential.parent_path() / "..", parent, error);
+    };
+    if (authority != path_ / files.authority || has_bundle(path_) ||
+        has_bundle(GetChunkserverDirectory())) {
       return {};
     }
     CLEAT_ASSIGN_OR_RETURN(const uint64_t id, ReadId());
@@ -142,14 +146,15 @@ Result<CertificateInfo> CredentialDirectory::IssueBundle(const CredentialSpec& s
 Result<CertificateInfo> CredentialDirectory::IssueEtcdBundle(const std::vector<std::string>& hosts,
                                                              std::chrono::seconds lifetime,
                                                              const fs::path& bundle) const {
+  // A failure after the replacement of a credential would lose its ID.
+  CLEAT_RETURN_IF_ERROR(RewriteEtcdRevocationList());
+  CLEAT_ASSIGN_OR_RETURN(const std::string list,
+                         ReadWholeFile(GetEtcdRevocationList(), kMaxRevocationListBytes));
   // The identity has no effect: Cleat's processes do not trust etcd's authority.
   CLEAT_ASSIGN_OR_RETURN(
       CertificateInfo info,
       IssueFiles(kEtcdFiles, {{.role = Role::kController, .name = "etcd"}, hosts, lifetime},
                  bundle));
-  CLEAT_RETURN_IF_ERROR(RewriteEtcdRevocationList());
-  CLEAT_ASSIGN_OR_RETURN(const std::string list,
-                         ReadWholeFile(GetEtcdRevocationList(), kMaxRevocationListBytes));
   CLEAT_RETURN_IF_ERROR(WriteWholeFile(bundle / kEtcdRevocationListName, list));
   return info;
 }

@@ -35,6 +35,7 @@ class CredentialDirectory {
 
   bool HasAuthority() const;
   std::filesystem::path GetAdministratorBundle() const { return path_ / "administrator"; }
+  std::filesystem::path GetChunkserverDirectory() const { return path_ / "chunkservers"; }
   std::filesystem::path GetEtcdRevocationList() const { return path_ / kEtcdRevocationListName; }
 
   // Call before CreateMissingAuthorities, to sign with an existing authority. Its key is not

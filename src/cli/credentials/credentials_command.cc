@@ -140,7 +140,8 @@ Status IssueClusterBundles(const CredentialOptions& options, const fs::path& pat
     if (std::ranges::count(options.chunkservers, name) > 1) {
       return {StatusCode::kInvalidArgument, "--chunkservers lists '{}' twice", name};
     }
-    CLEAT_RETURN_IF_ERROR(issue(Role::kChunkserver, name, path / "chunkservers" / name));
+    CLEAT_RETURN_IF_ERROR(
+        issue(Role::kChunkserver, name, directory.GetChunkserverDirectory() / name));
   }
   return {};
 }
@@ -296,8 +297,7 @@ Status CheckBundleIsTrusted(const GlobalOptions& global, const CredentialOptions
 
 // Returns the path of the list.
 Result<fs::path> UpdateEtcdRevocationList(const GlobalOptions& global,
-                                          const CredentialOptions& options) {
-  CLEAT_ASSIGN_OR_RETURN(const CredentialDirectory directory, FindDirectory(global, options));
+                                          const CredentialDirectory& directory) {
   CLEAT_ASSIGN_OR_RETURN(const auto list, CallController(global, kListRevokedCredentials, {}));
   // Just after a restore, the cluster's list may lack some of the file's.
   const std::vector<uint64_t> ids(list.credential_ids().begin(), list.credential_ids().end());
@@ -326,17 +326,25 @@ Status RevokeCredential(const GlobalOptions& arguments, const CredentialOptions&
   // Only a bundle shows whether the credential opens etcd.
   const bool opens_etcd =
       !options.bundle.empty() && FileExists(GetBundlePath(options.bundle) / kEtcdFiles.credential);
-  const Result<fs::path> list = UpdateEtcdRevocationList(global, options);
-  if (opens_etcd && !list.ok()) {
+  const Result<CredentialDirectory> directory = FindDirectory(global, options);
+  const Result<fs::path> list =
+      directory.ok() ? UpdateEtcdRevocationList(global, *directory) : directory.status();
+  // An ID can be revoked on a host without the directory.
+  const bool needs_list = opens_etcd || (options.bundle.empty() && directory.ok());
+  if (needs_list && !list.ok()) {
     return list.status().WithContext(
         fmt::format("credential {} was revoked, but not in etcd's list", id));
   }
   if (list.ok()) report["etcd_revocation_list"] = list->string();
-  if (list.ok() && (opens_etcd || options.bundle.empty())) {
+  if (needs_list) {
     rows.push_back(
         {fmt::format("If it was a controller's or an etcd member's, copy {} to each etcd member, "
                      "and restart them one at a time",
                      list->string())});
+  } else if (options.bundle.empty() && directory.status().code() == StatusCode::kNotFound) {
+    rows.push_back(
+        {fmt::format("If it was a controller's or an etcd member's, it is not in etcd's list: {}",
+                     directory.status().message())});
   }
   PrintReport(global, report, rows);
   return {};
