@@ -44,4 +44,8 @@ So the answer does not depend on mappings, descriptors or setup flags. The quest
 
 Searching the descriptors too would stop this test's program, but not that history, so it was not built.
 
+An independent test of the clients (model-run) checked that by reading. It agreed that the two histories look the same, and proposed to refuse both on Linux 6.1, as from 6.5 on.
+That would end the loss, but it refuses ordinary use: MariaDB on the README's local cluster, run without root on Debian 12's kernel. Both tests above require that such a process is served.
+The loss takes a program that hides its ring, on a mount whose operator has opted out of the guard. So the refusal was not adopted.
+
 **Test.** `test_hidden_ring_misplaces_linked_transfer`. Its variant `guard` fails without the fix, and `no-guard` is an expected failure.
