@@ -25,10 +25,17 @@ Task<Errno> LockManager::WaitAndSetLock(FileLock lock) {
   while (true) {
     if (const Errno error = co_await file_system_.ConfirmMetadata()) co_return error;
     if (SetLockUnlessConflict(lock) == 0) co_return 0;
-    if (locks_.WouldDeadlock(lock, waiting_locks_)) co_return EDEADLK;
     const auto waiter = waiting_locks_.insert(waiting_locks_.end(), lock);
     const absl::Cleanup remove_waiter = [&] { waiting_locks_.erase(waiter); };
-    while (locks_.FindConflict(lock)) co_await locks_changed_.Wait();
+    // A cycle can also form later, when the request starts to wait for another holder.
+    std::optional<uint64_t> checked_owner;
+    while (const std::optional<FileLock> held = locks_.FindConflict(lock)) {
+      if (checked_owner != held->owner && locks_.WouldDeadlock(lock, waiting_locks_)) {
+        co_return EDEADLK;
+      }
+      checked_owner = held->owner;
+      co_await locks_changed_.Wait();
+    }
   }
 }
 
