@@ -59,7 +59,7 @@ Status CheckMountPoint(const std::filesystem::path& directory) {
 // Identifies the file system at `directory`, and sends it no request. Zero after an error.
 dev_t GetDeviceNumber(const std::filesystem::path& directory) {
   struct statx attributes = {};
-  statx(AT_FDCWD, directory.c_str(), AT_STATX_DONT_SYNC, /*mask=*/0, &attributes);
+  statx(AT_FDCWD, directory.c_str(), AT_STATX_DONT_SYNC | AT_NO_AUTOMOUNT, /*mask=*/0, &attributes);
   return makedev(attributes.stx_dev_major, attributes.stx_dev_minor);
 }
 
@@ -113,7 +113,7 @@ FuseSession::~FuseSession() {
   if (session_ == nullptr) return;
   backing_file_.reset();
   // After a lazy unmount, the directory may hold a successor.
-  if (GetDeviceNumber(options_.directory) == device_number_ || CloseConnection(session_)) {
+  if (IsMountedOnDirectory() || CloseConnection(session_)) {
     fuse_session_unmount(session_);
   }
   fuse_session_destroy(session_);
@@ -140,10 +140,17 @@ Result<std::unique_ptr<FuseSession>> FuseSession::Create(MountOptions options) {
   return session;
 }
 
+// A lookup of the path after an unmount could make autofs start a writer, which fences another
+// host. AT_NO_AUTOMOUNT does not prevent that if the directory has been removed, as with an
+// indirect map.
+bool FuseSession::IsMountedOnDirectory() const {
+  if (was_in_mount_table_ && !IsInMountTable(device_number_)) return false;
+  return GetDeviceNumber(options_.directory) == device_number_;
+}
+
 // A successor may already have the directory and the device number, but it would answer.
 Status FuseSession::CheckNotAborted() const {
-  if (options_.read_only || !is_unmounted_ || GetDeviceNumber(options_.directory) != device_number_)
-    return {};
+  if (options_.read_only || !is_unmounted_ || !IsMountedOnDirectory()) return {};
   if (struct statfs usage = {};
       statfs(options_.directory.c_str(), &usage) == 0 || errno != ENOTCONN)
     return {};

@@ -54,6 +54,7 @@ class FuseSession {
   Status CheckNotAborted() const;
 
  private:
+  bool IsMountedOnDirectory() const;
   Status MountOnPlaceholderDevice();
   // `device_path` is empty for a mount without a block device.
   Status MountOnDevice(const std::string& device_path);
