@@ -45,9 +45,17 @@ So the rule refused ordinary use, and did not end the wrong answer. No timeout c
 | A connection that opens after its peer's first write is a new client, idle or not | The jobs of fio from another host |
 | A process that was excluded stays so | Every program that reconnects to write again |
 
+## Separate credentials
+
+An independent check (model-run) showed that the argument below does not hold for two clients with their own TLS credentials.
+
+**Fix.** The credential's ID is part of the identity. `test_paused_client_overwrites_successor_with_other_credential` fails without that.
+
+**Cost.** If a client opens a connection with a new credential, its earlier connections get `EPERM` for what that one has written, until they are reopened.
+
 ## Left
 
-The server receives the same bytes, from the same peer and at the same times, in both histories of each row. NBD has no field that could tell them apart, and the second of each is ordinary use.
+The server receives the same bytes, from the same peer, with the same credential or none, and at the same times, in both histories of each row. NBD has no field that could tell them apart, and the second of each is ordinary use.
 
 | Must be refused | Must succeed |
 | --- | --- |

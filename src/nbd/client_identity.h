@@ -8,10 +8,11 @@
 
 namespace cleat::nbd {
 
-// What the kernel knows of a connection's client. NBD itself has no client identity.
+// What the kernel and TLS show of a connection's client. NBD itself has no client identity.
 struct ClientIdentity {
-  // Compares the processes if both are known, and otherwise the hosts.
+  // Compares the credentials, and then the processes if both are known, or otherwise the hosts.
   bool Matches(const ClientIdentity& other) const {
+    if (credential_id != other.credential_id) return false;
     if (pid == 0 || other.pid == 0) return host == other.host;
     return pid == other.pid && is_worker == other.is_worker;
   }
@@ -25,6 +26,7 @@ struct ClientIdentity {
   // The processes that one program forks, such as the jobs of fio, are one client. `pid` is then
   // their parent's.
   bool is_worker = false;
+  uint64_t credential_id = 0;  // Zero without TLS.
 };
 
 // Identifies the peer of the socket `fd`, whose address is `host`. The peer must still have its

@@ -95,6 +95,7 @@ Task<Result<ExportInfo>> Server::Negotiate(Session& session) {
   Negotiation negotiation({}, /*requires_tls=*/options_.tls != nullptr);
   if (!options_.tls) negotiation.SetExport(*co_await GetExportFor({.role = Role::kUnrestricted}));
   CLEAT_CO_RETURN_IF_ERROR(co_await stream.SendBytes(Negotiation::MakeGreeting()));
+  uint64_t credential_id = 0;
   while (true) {
     std::string input(negotiation.GetExpectedBytes(), '\0');
     CLEAT_CO_RETURN_IF_ERROR(co_await stream.Receive(input));
@@ -103,6 +104,7 @@ Task<Result<ExportInfo>> Server::Negotiate(Session& session) {
     if (step.action == Negotiation::Action::kStartTransmission &&
         !negotiation.GetExport().read_only) {
       session.client = co_await stream.IdentifyPeer(options_.handshake_timeout / 2);
+      session.client.credential_id = credential_id;
     }
     CLEAT_CO_RETURN_IF_ERROR(co_await stream.SendBytes(std::move(step.reply)));
     if (step.action == Negotiation::Action::kStartTransmission) co_return negotiation.GetExport();
@@ -112,6 +114,7 @@ Task<Result<ExportInfo>> Server::Negotiate(Session& session) {
                                 co_await stream.StartTls(*options_.tls));
       CLEAT_CO_ASSIGN_OR_RETURN(ExportInfo export_info, co_await GetExportFor(credentials.client));
       CLEAT_CO_RETURN_IF_ERROR(co_await CheckRevocations(credentials, options_.handshake_timeout));
+      credential_id = credentials.client.credential_id;
       session.credential_monitor = DisconnectWhenInvalid(stream, credentials);
       negotiation.SetExport(std::move(export_info));
     }
