@@ -72,6 +72,8 @@ struct sigpending {
   } signal;
 };
 struct pt_regs {
+  unsigned long cx;
+  unsigned long si;
   unsigned long orig_ax;
 };
 struct thread_info {
@@ -110,7 +112,10 @@ enum {
   kPassthroughOpenFlag = 1 << 7,  // FOPEN_PASSTHROUGH
   kKillSignalMask = 1 << 8,       // SIGKILL
   kMinorNumberBits = 20,          // MINORBITS
+  kSetDelegationCommand = 1040,   // F_SETDELEG
+  kI386Fcntl = 55,
   kI386Sendfile = 187,
+  kI386Fcntl64 = 221,
   kI386Sendfile64 = 239,
   kI386IoSubmit = 248,
   kI386Splice = 313,
@@ -405,9 +410,22 @@ int BPF_PROG(CheckI386Ioctl, struct file* file, unsigned command) {
   return CheckIoctlCommand(file, command);
 }
 
+// The hook gets the same arguments for a lease as for a lock.
+static __always_inline bool IsLeaseRequest(void) {
+  struct task_struct* task = bpf_get_current_task_btf();
+  const struct pt_regs* registers = (struct pt_regs*)bpf_task_pt_regs(task);
+  const __u32 number = registers->orig_ax & ~kX32CallFlag;
+  const bool is_i386 = task->thread_info.status & kCompatStatusFlag;
+  if (is_i386 ? number != kI386Fcntl && number != kI386Fcntl64 : number != __NR_fcntl) return false;
+  const __u32 command = is_i386 ? BPF_CORE_READ(registers, cx) : BPF_CORE_READ(registers, si);
+  return command == F_SETLEASE || command == kSetDelegationCommand;
+}
+
+// No change on another mount would break a lease, nor would a fence.
 SEC("lsm/file_lock")
 int BPF_PROG(CheckLock, struct file* file, unsigned lock_type) {
   if (lock_type == F_UNLCK) return 0;
+  if (IsCleatFile(file, S_IFREG)) return IsLeaseRequest() ? -EINVAL : 0;
   return IsCleatFile(file, S_IFDIR) || IsCleatFile(file, S_IFIFO) ? -ENOLCK : 0;
 }
 

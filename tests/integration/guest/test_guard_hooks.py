@@ -11,6 +11,7 @@ import mmap
 import os
 import signal
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
@@ -323,3 +324,19 @@ def test_applications_keep_working(writer, reader, directory, file_name):
         applications.check_sqlite_rows(writer.path / "sqlite", "PRAGMA mmap_size=10000000;")
         applications.write_rocksdb_keys(writer.path / "rocksdb")
         applications.check_rocksdb_keys(reader.path / "rocksdb")
+
+
+def test_leases_are_refused(writer, reader, file_name):
+    """K1224."""
+    with open_descriptor(reader.path / file_name, os.O_RDONLY) as read_only_file, \
+            open_descriptor(writer.path / file_name, os.O_RDWR) as writable_file, \
+            tempfile.TemporaryFile() as local_file:
+        fcntl.fcntl(read_only_file, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        with run_guard():
+            fcntl.fcntl(read_only_file, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+            for descriptor, mode in ((read_only_file, fcntl.F_RDLCK),
+                                     (writable_file, fcntl.F_WRLCK)):
+                with pytest.raises(OSError, match=os.strerror(errno.EINVAL)):
+                    fcntl.fcntl(descriptor, fcntl.F_SETLEASE, mode)
+            fcntl.lockf(writable_file, fcntl.LOCK_EX)
+            fcntl.fcntl(local_file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
