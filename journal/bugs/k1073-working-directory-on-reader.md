@@ -8,6 +8,9 @@
 
 **Why it stays.** In these two histories, the reader's host sees the same until the call has returned: the writer renames the directory just before `getcwd`, or it does not. The writer never waits for a reader.
 
+**Failed attempt.** An independent check (model-run) pointed out that glibc finds the path by lookups if the system call gives `ENAMETOOLONG`, and those reach the mount. So the guard got an `fmod_ret` hook on that system call.
+Debian's Linux 6.1 and 6.12 both refuse to load it, with `__x64_sys_getcwd() is not modifiable`: they lack `CONFIG_FUNCTION_ERROR_INJECTION`.
+
 | Rejected, not built | Why |
 | --- | --- |
 | Refusing `getcwd` on every reader, through a hook on the system call | PostgreSQL and every shell need it |

@@ -10,6 +10,8 @@
 
 That is a choice of safety, and no proof: a killed process has seen no `close` return, and an unmount during an outage of over 30 s loses those writes too.
 
+Keeping the mount busy in the process's place, so that an unmount waits instead, was considered and not built. A reader would then miss writes of a process that has exited, although its `close` promises them.
+
 A mount that writes through has no such wait, and that is the default before Linux 6.18.
 
 **Test.** `test_killed_process_exits_during_outage`, an expected failure.
