@@ -6,10 +6,18 @@
 
 **Cause.** The volume counted as awaiting its import while it had no writer epoch or no snapshot ID. The guard had taken an ID, and a restore raises the epoch.
 
-**Fix.** The record keeps the ID of that guard. The volume awaits its import until a later ID is taken.
+**First fix.** The record keeps the ID of that guard. The volume awaits its import until a later ID is taken.
 
 **Rejected.** Clearing the mark at the import's end, and locking until then: a backup from before that end would lock a complete volume, and a repeated import would overwrite it.
 
-**Limit.** If the backup is from the moment between the volume's creation and its guard, and one chunk has logged the guard's marker, the restore still unlocks the volume. The chunks then look like those of a finished import whose snapshot was deleted.
+**What that left.** A backup from between the volume's creation and its guard lacks that ID. If a chunk had logged the guard's marker, it looked like that of a finished import whose snapshot was deleted.
+`ImportTargetTest` showed it: the volume opened, and a pending guard was listed as an ordinary snapshot.
 
-**Test.** `ImportGuardTest.TargetWhoseGuardHasTimedOutStaysLockedAfterARestore`.
+**Second fix.** The ID itself tells. On a volume that an import has created, the guards from before its first contents get multiples of 1,024, and all other snapshots skip those. The stored ID is gone.
+A restore lists no such ID without a description.
+
+**Rejected.** The first chunk's writer epoch also shows whether an import has begun, but a forced recovery raises it. An ID that the creation reserves would cover only the first guard.
+
+**Cost.** None. A target that was created after the backup returns as `recovered-ID`, like any volume, and is locked only once its guard is complete.
+
+**Tests.** `ImportGuardTest.TargetWhoseGuardHasTimedOutStaysLockedAfterARestore`. `PendingGuardUnlocksNothing` and `GuardsThatHaveTimedOutUnlockNothing` of `ImportTargetTest` fail without the second fix.

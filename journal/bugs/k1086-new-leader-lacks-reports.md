@@ -11,6 +11,7 @@ A clone that the new leader continues waits by the same rule, as do creations an
 
 **Cost.** If a node is down, these commands wait until 2.5 s after the election. Opens, routes, leases and failovers do not wait.
 
-**Not changed.** `cleat status` must answer at once, and shows an unreported node as down. A list of snapshots has a zero `reserve_bytes` until the reports arrive, so an import's revert that starts then does not use the disks' reserve.
+**Second fix.** `cleat status` must answer at once. It showed an unreported node as down, and now says that it has not reported to the new leader, by the rule of [K1193](k1193-slow-discovery-of-leader.md).
+A list of snapshots had a zero `reserve_bytes` until the reports arrived, so an import's revert did not use the disks' reserve. The list of a volume with a guard now waits too.
 
-**Tests.** `NodeDiscoveryTest` and `CloneDiscoveryTest`.
+**Tests.** `NodeDiscoveryTest` and `CloneDiscoveryTest`. `StatusDoesNotCallAnUnreportedNodeDown` and `ImportGetsTheReserveOfTheDisks` fail without the second fix.

@@ -11,6 +11,20 @@ A replica saves its record before it serves, so no forked history is served with
 
 **Rejected.** Trusting only the sources' summaries leaves K1008, and ignores evidence if a source is lost after the recovery.
 
-**Limits.** The test errs towards deletion. A later forced recovery of the same volume, or a lost record, also confirms an announcement that a stopped process has kept since a refusal.
-
 **Tests.** `RestoreIgnoresAnnouncementOnNodeWithoutReplica` and `RestoreKeepsSnapshotsOfRefusedRecovery` of `RecoveryLossTest`. `AnnouncedLossTest` checks that the announcement of a completed recovery is still adopted, in three orders of reports.
+
+## A later recovery, or a lost record
+
+**Found by** reading that fix. `WithdrawnAnnouncementTest` then showed both cases, in both orders of reports: the restore deleted the snapshot.
+
+**Cause.** Those two also confirm an announcement, and nothing recorded its withdrawal. Summaries have no order, so one without the announcement could have been the earlier one.
+
+**Fix.** Each announcement has an ID, which the cluster record stores first. A chunkserver's summary lists the IDs of the recoveries that have ended, whose result is in its lost snapshots. A new leader ends all stored IDs.
+A restore drops an announcement that any summary shows as ended. It adopts a confirmed one only once every node has reported, and the volume waits until then.
+
+**Rejected.** Confirming only with the exact writer epoch leaves the lost record. Putting the term into the summary would make every disk rewrite it after each election.
+
+**Cost.** One transaction for each forced recovery that deletes snapshots, and one range in the summary for each restore that such a recovery followed.
+
+**What no fix can decide.** Let no remaining disk have saved a summary since the announcement, and let a replica have lost its record. A recovery that has completed, and one that was refused, then leave the same bytes.
+The restore deletes the snapshots, whose loss the operator has accepted, because after a completed recovery they would have wrong contents.

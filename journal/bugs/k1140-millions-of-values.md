@@ -11,6 +11,7 @@ No event of the chunkserver took over 50 ms.
 
 **Cost.** A second pass over a client's requests above 128 KiB. The reproduction of [K860](k860-client-floods-controller.md) now pads its requests with one large field, because millions of small ones are refused.
 
-**Left.** The bound is for one request. At its 250 requests a second, a writer's credential can fetch 4 MiB of reader states with each.
+**Responses.** That bound is for one request. With 4 MiB of reader states in each response, one credential fetched 1.46 GB in 2 simulated seconds.
+A controller now charges each response to a query to a second token bucket of 20 MB a second. A writer whose readers publish the largest states can then poll 4 times a second, instead of 10.
 
-**Tests.** `BoundedWorkTest.MillionsOfValuesAreNotParsed` and `HandlesOfOneVolume`.
+**Tests.** `BoundedWorkTest.MillionsOfValuesAreNotParsed` and `HandlesOfOneVolume`. `ResponseBytesOfOneCredential` fails without the second bucket.

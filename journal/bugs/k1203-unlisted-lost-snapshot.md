@@ -1,4 +1,4 @@
-# K1203: A forced recovery does not list a lost snapshot of which no record is left (open)
+# K1203: A forced recovery does not list a lost snapshot of which no record is left (narrowed)
 
 **Found by** the simulator, in the seeds 2706 and 4256 with `--faults clones`.
 
@@ -7,7 +7,12 @@
 **Cause.** It was taken after the metadata backup, while one member was down. The other two disks were then wiped, and the backup was restored before the forced recovery.
 The plan lists the snapshots of the metadata and those that a surveyed replica describes, and neither has this one. The recovery marks all later IDs as lost, so the snapshot never returns with wrong contents.
 
-**Why it is open.** The metadata and the remaining drives are as if the snapshot had never been requested. Its contents went with the two disks, so only the line in the plan is at stake.
-That needs another record, such as each volume's snapshots in the cluster summary, saved before a creation is acknowledged. It was not attempted. The simulator still fails these seeds.
+**Fix.** Each controller's summary has the [latest snapshots](../../docs/operations/snapshots.md#snapshots-after-a-backup), and the plan lists those too.
 
-**Test.** The expected failure `SnapshotTest.ForcedRecoveryListsALostSnapshotFromAfterTheBackup`.
+**Rejected.** In the chunkservers' summary, each snapshot of any volume would make every disk rewrite it.
+
+**Cost.** Up to 128 KiB in each of a controller's summaries, or 16 bytes for each volume beyond 8,192. The plan can list a snapshot that was deleted in the last second before the metadata was lost.
+
+**What is left.** Without such a summary, the metadata and the remaining drives are as if the snapshot had never been requested. Its contents went with the two disks, so only the line in the plan is at stake.
+
+**Tests.** `SnapshotTest.ForcedRecoveryListsALostSnapshotFromAfterTheBackup`, which was the expected failure, and `UnlistedSnapshotTest.PlanListsItFromAStateDirectory`. `PlanListsItWithoutStateDirectories` is expected to fail.

@@ -10,7 +10,8 @@
 Without it, the leader notes the question, and the status gives the three remedies.
 
 **Not changed.** A node that the cluster does not know still waits for a majority, since nothing else shows that its configuration leads to the right cluster. Its log says so.
+One answering controller of the right cluster equals one with a wrong address or `etcd.prefix` that leads another cluster with volumes. A disk that joined that one would take its replicas, and be refused by its own cluster.
 
 **Cost.** One more method. A leader of 0.3.0 does not know it, and the node then waits as before.
 
-**Test.** `ReplaceDiskTest.NodeJoinsBesideOneOfThreeControllers`.
+**Test.** `ReplaceDiskTest.NodeJoinsBesideOneOfThreeControllers`. `NewNodeJoinsBesideOneOfThreeControllers` is the expected failure of the rest.

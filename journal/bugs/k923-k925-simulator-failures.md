@@ -49,4 +49,4 @@ The 22 failing seeds among the first 60,000 of `c318a2ad` passed after these fix
 | --- | --- | --- |
 | 63378 | The status says that an intact node started too late | Its writes had failed, so it had no record of its replica, and retained it by design. The simulated operator's new check was too strict |
 | 82519 | A learner is retired without a rollback | It counted a `seq` as stable in an epoch that the merge did not have, so a fork excluded it: [K1204](k1204-learner-retired-without-rollback.md) |
-| 89682 | A node's own disk is refused (K1113, open) | It shares its log's file ID with its original, and is a member of a new chunk whose replica it has not stored yet. Its log then has nothing that the original's lacks |
+| 89682 | A node's own disk is refused ([K1113](k1113-own-disk-refused.md)) | It shares its log's file ID with its original, and is a member of a new chunk whose replica it has not stored yet. Its log then has nothing that the original's lacks |

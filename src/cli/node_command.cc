@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kProgressInterval = 200ms;
 // A drain outlasts controller failovers and short etcd outages.
 constexpr Duration kProgressTimeout = 60s;
+// A new leader waits for up to 10 s before it takes a node for stopped.
+constexpr Duration kNodeChangeTimeout = AdminSession::kDefaultTimeout + 10s;
 constexpr Duration kStatusInterval = 2s;
 
 struct NodeOptions {
@@ -65,12 +67,12 @@ Status FollowProgress(const GlobalOptions& global, const NodeOptions& options,
   CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(global.config));
   CLEAT_ASSIGN_OR_RETURN(const auto names, SelectNodeNames(*session, options));
   request.mutable_group_names()->Assign(names.begin(), names.end());
-  const auto call_for_all_nodes = [&](auto... timeout) -> Result<proto::NodeProgress> {
+  const auto call_for_all_nodes = [&](Duration timeout) -> Result<proto::NodeProgress> {
     proto::NodeProgress total;
     total.set_done(true);
     for (const std::string& name : names) {
       request.set_name(name);
-      CLEAT_ASSIGN_OR_RETURN(const auto part, session->Call(method, request, timeout...));
+      CLEAT_ASSIGN_OR_RETURN(const auto part, session->Call(method, request, timeout));
       total.set_done(total.done() && part.done());
       total.set_remaining_replica_count(total.remaining_replica_count() +
                                         part.remaining_replica_count());
@@ -80,7 +82,7 @@ Status FollowProgress(const GlobalOptions& global, const NodeOptions& options,
     }
     return total;
   };
-  CLEAT_ASSIGN_OR_RETURN(proto::NodeProgress progress, call_for_all_nodes());
+  CLEAT_ASSIGN_OR_RETURN(proto::NodeProgress progress, call_for_all_nodes(kNodeChangeTimeout));
   const auto describe_progress = [&] {
     if (progress.done() && progress.retained_replica_count() > 0) {
       return fmt::format(
@@ -114,7 +116,8 @@ Status ReplaceDisk(const GlobalOptions& global, const std::string& name) {
   proto::ReplaceDiskRequest request;
   request.set_name(name);
   request.set_request_token(GenerateRequestToken());
-  CLEAT_RETURN_IF_ERROR(CallController(global, kReplaceDisk, request));
+  CLEAT_ASSIGN_OR_RETURN(const auto session, AdminSession::Open(global.config));
+  CLEAT_RETURN_IF_ERROR(session->Call(kReplaceDisk, request, kNodeChangeTimeout));
   PrintReport(
       global, {{"name", name}},
       {{fmt::format("{} may start on a new disk, and its replicas are then rebuilt", name)}});

@@ -1,5 +1,6 @@
 #include "controller/request_router.h"
 
+#include "controller/election/client_rate_limiter.h"
 #include "controller/nodes/heartbeat_service.h"
 #include "controller/nodes/node_discovery.h"
 #include "controller/nodes/node_service.h"
@@ -125,13 +126,10 @@ constexpr std::array kReportDependentMethodIds = {
 // Responds with an error if it returns false. The caller repeats the request, so none takes effect
 // after the caller has given up.
 bool CheckNodeReports(Leader& leader, uint8_t method_id, const Responder& responder) {
-  if (std::ranges::count(kReportDependentMethodIds, method_id) == 0 ||
-      !IsDiscoveringNodes(leader.GetContext())) {
-    return true;
-  }
-  responder.SendStatus(
-      {StatusCode::kUnavailable, "the new leader is waiting for the chunkservers' reports"});
-  return false;
+  if (std::ranges::count(kReportDependentMethodIds, method_id) == 0) return true;
+  const Status status = CheckNodesAreDiscovered(leader.GetContext());
+  if (!status.ok()) responder.SendStatus(status);
+  return status.ok();
 }
 
 // Responds with an error if it returns false.
@@ -161,7 +159,8 @@ class Router {
  public:
   Router(Clock& clock, Rpc& rpc, const std::unique_ptr<Leader>& leader,
          NodeRequestObserver on_node_request, StandbyRouteFinder find_standby_routes)
-      : rpc_(rpc),
+      : clock_(clock),
+        rpc_(rpc),
         leader_(leader),
         on_node_request_(std::move(on_node_request)),
         find_standby_routes_(std::move(find_standby_routes)),
@@ -191,12 +190,21 @@ class Router {
   // slices, so that they do not delay the takeovers or the election that they wait for.
   template <typename Request, typename Response, typename Handler>
   void ServeQuery(Method<Request, Response> method, Handler handler) {
-    const auto answer = [&leader = leader_, method, handler,
-                         find_standby_routes = find_standby_routes_](const Request& request,
-                                                                     const Responder& responder) {
+    const auto answer = [&leader = leader_, &clock = clock_, method, handler,
+                         rates = response_rates_, find_standby_routes = find_standby_routes_](
+                            const Request& request, const Responder& responder) {
+      const PeerIdentity& peer = responder.GetPeer();
+      if (const Status status = rates->CheckBucket(peer, method.id, clock.Now()); !status.ok())
+        return responder.SendStatus(status);
+      const auto respond = [&](Result<Response> result) {
+        if constexpr (requires { result->ByteSizeLong(); }) {
+          if (result.ok())
+            rates->ChargeResponse(peer, method.id, result->ByteSizeLong(), clock.Now());
+        }
+        Respond(responder, std::move(result));
+      };
       if constexpr (std::is_same_v<Request, proto::GetRoutesRequest>) {
-        if (auto routes = find_standby_routes(request, responder.GetPeer()))
-          return Respond<Response>(responder, *std::move(routes));
+        if (auto routes = find_standby_routes(request, peer)) return respond(*std::move(routes));
       }
       if (!CheckLeadership(leader.get(), request, responder) ||
           !CheckNodeReports(*leader, method.id, responder)) {
@@ -206,10 +214,9 @@ class Router {
       if (context.state.cluster.record.is_partly_restored()) {
         responder.SendStatus(context.CheckCanChangeMetadata());
       } else if constexpr (std::is_same_v<Request, proto::GetRoutesRequest>) {
-        Respond<Response>(responder, handler(context, leader->GetRestoreVerifier(), request,
-                                             responder.GetPeer()));
+        respond(handler(context, leader->GetRestoreVerifier(), request, peer));
       } else {
-        Respond<Response>(responder, handler(context, request, responder.GetPeer()));
+        respond(handler(context, request, peer));
       }
     };
     rpc_.Serve(method,
@@ -300,11 +307,14 @@ class Router {
   }
 
  private:
+  Clock& clock_;
   Rpc& rpc_;
   const std::unique_ptr<Leader>& leader_;
   NodeRequestObserver on_node_request_;
   StandbyRouteFinder find_standby_routes_;
   std::shared_ptr<SlicedQueue> queries_;
+  // The responses to queries can be far larger than their requests.
+  std::shared_ptr<ClientRateLimiter> response_rates_ = std::make_shared<ClientRateLimiter>();
   std::shared_ptr<int> pending_slot_ = std::make_shared<int>();
 };
 

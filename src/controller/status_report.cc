@@ -7,6 +7,7 @@
 #include "controller/metadata/cluster_history.h"
 #include "controller/nodes/disk_history.h"
 #include "controller/nodes/heartbeat_service.h"
+#include "controller/nodes/node_discovery.h"
 #include "controller/nodes/slow_node_detector.h"
 #include "controller/nodes/startup_relay_service.h"
 #include "controller/placement/chunk_rules.h"
@@ -270,9 +271,11 @@ std::string DescribeAbsence(const LeaderContext& context, const NodeState& node,
            "copies" +
            (node.erasure_obstacle.empty() ? "" : "; it is kept until " + node.erasure_obstacle);
   }
-  const std::string text =
-      fmt::format("has been down for {}s{}", (context.Now() - node.liveness_changed_at) / 1s,
-                  node.record.allows_disk_replacement() ? ", and may start on a new disk" : "");
+  const std::string text = fmt::format(
+      "has {} for {}s{}",
+      MayBeSearchingForLeader(context, node) ? "not reported to the new leader" : "been down",
+      (context.Now() - node.liveness_changed_at) / 1s,
+      node.record.allows_disk_replacement() ? ", and may start on a new disk" : "");
   if (node.chunks.empty()) return text + "; start it, or run `cleat node remove`";
   if (rack_count < kReplicaCount) {
     return text + "; start it, or add a chunkserver on its rack or a new one for the rebuild";

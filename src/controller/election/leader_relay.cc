@@ -35,14 +35,6 @@ Packet<proto::RelayedMessage> MakeClosingPacket(uint64_t connection_id) {
   return packet;
 }
 
-void RefuseMessage(const std::shared_ptr<Channel>& channel,
-                   const std::optional<Envelope>& envelope) {
-  if (!envelope || envelope->kind != MessageKind::kRequest) return;
-  Responder(channel, *envelope)
-      .SendStatus({StatusCode::kUnavailable, "credential {:016x} sends too many requests",
-                   channel->GetPeer().credential_id});
-}
-
 }  // namespace
 
 class LeaderRelay::RelayedChannel final : public Channel {
@@ -107,10 +99,15 @@ void LeaderRelay::SetLeader(const std::string& address, uint64_t cluster_id) {
 void LeaderRelay::HandleMessage(const std::shared_ptr<Channel>& channel, Message message) {
   std::string_view header = message.header.view();
   const std::optional<Envelope> envelope = ConsumeStruct<Envelope>(header);
-  if (!client_rates_.TryAdmit(channel->GetPeer(), envelope ? envelope->method_id : 0,
-                              message.header.size(), runtime_.clock.Now())) {
-    return RefuseMessage(channel, envelope);
+  const uint16_t method_id = envelope ? envelope->method_id : 0;
+  const Instant now = runtime_.clock.Now();
+  if (const Status status = client_rates_.CheckBucket(channel->GetPeer(), method_id, now);
+      !status.ok()) {
+    if (envelope && envelope->kind == MessageKind::kRequest)
+      Responder(channel, *envelope).SendStatus(status);
+    return;
   }
+  client_rates_.ChargeRequest(channel->GetPeer(), method_id, message.header.size(), now);
   if (!ShouldRelay(*channel, message)) return rpc_.HandleMessage(channel, std::move(message));
   CLEAT_COVER("message_relayed_to_leader");
   const auto [entry, is_new] = connection_ids_.try_emplace(channel.get());

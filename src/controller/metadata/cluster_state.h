@@ -26,13 +26,15 @@ struct SingletonState {
 
 enum class SummaryChange : uint8_t { kNone, kRoutine, kUrgent };
 
+using SnapshotIdentities = absl::btree_map<SnapshotId, uint64_t>;
+
 // See proto::AnnouncedSnapshotLoss.
 struct SnapshotLossAnnouncement {
   IdSet snapshot_ids;
   uint64_t chunk_count = 0;
   WriterEpoch initial_writer_epoch = 0;
-
-  bool operator==(const SnapshotLossAnnouncement&) const = default;
+  uint64_t id = 0;
+  bool is_confirmed = false;
 };
 
 // The leader's memory: the committed metadata, indexes over it, and what the nodes have reported.
@@ -51,10 +53,13 @@ class ClusterState {
   absl::btree_map<VolumeId, uint64_t> reported_stored_sizes;  // Without sizes only announced.
   absl::btree_map<VolumeId, IdSet> reported_lost_snapshot_ids;
   IdSet reported_deletions;
+  // Of the snapshots from before the restore that a controller's summary has.
+  absl::btree_map<VolumeId, SnapshotIdentities> reported_snapshot_identities;
   // One entry for each forced recovery in progress, which its sources must save (X9).
   std::list<std::pair<VolumeId, SnapshotLossAnnouncement>> announced_snapshot_losses;
-  // Those from before the restore whose recovery no reported record shows.
+  // Those from before the restore that are neither adopted nor known to have ended.
   absl::btree_map<VolumeId, std::vector<SnapshotLossAnnouncement>> reported_announcements;
+  IdSet reported_ended_announcement_ids;
   bool has_refused_foreign_node = false;
   absl::btree_map<NodeId, proto::NodeBoot> reported_boots;  // The latest from before the restore.
   SummaryChange summary_change = SummaryChange::kUrgent;    // Since it was last published.
@@ -82,6 +87,10 @@ class ClusterState {
   // Returns the size that a restored volume had before the restore, or zero if it is unknown or the
   // volume has had chunks created since.
   uint64_t GetReportedSize(VolumeId id);
+  SnapshotIdentities GetReportedSnapshotIdentities(VolumeId id) const {
+    const auto entry = reported_snapshot_identities.find(id);
+    return entry == reported_snapshot_identities.end() ? SnapshotIdentities() : entry->second;
+  }
   void NoteSummaryChange(SummaryChange change) {
     summary_change = std::max(summary_change, change);
   }

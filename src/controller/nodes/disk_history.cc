@@ -61,8 +61,26 @@ bool IsDiskNamedByChunk(const NodeState& node, uint64_t disk_id) {
       node.chunks, [&](const auto& entry) { return HasReplicaOnDisk(*entry.second, disk_id); });
 }
 
+// Returns the entry of `node` in the summary of the registering directory, or an empty one.
+proto::NodeBoot FindSavedBoot(const ClusterState& state, const NodeState& node,
+                              const proto::RegisterRequest& request) {
+  proto::ClusterSummary summary;
+  if (!summary.ParseFromString(request.cluster_summary()) ||
+      summary.cluster_id() != state.cluster.record.cluster_id()) {
+    return {};
+  }
+  const auto boot = std::ranges::find(summary.boots(), node.id.value, &proto::NodeBoot::node_id);
+  return boot == summary.boots().end() ? proto::NodeBoot() : *boot;
+}
+
+bool IsFileIdOfFormerDisk(const NodeState& node, uint64_t file_id) {
+  return std::ranges::count(node.record.former_disks(), file_id, &proto::DiskRecord::log_file_id) >
+         0;
+}
+
 // Whether the log of the registering directory is that of the current disk, or a complete copy.
-bool HasLogOfCurrentDisk(const NodeState& node, const proto::RegisterRequest& request) {
+bool HasLogOfCurrentDisk(const ClusterState& state, const NodeState& node,
+                         const proto::RegisterRequest& request) {
   // A log that does not open has neither a position nor replicas, so only its file ID counts.
   const uint64_t position = request.positions(0);
   if (position != 0 && position < node.positions.front()) return false;
@@ -75,23 +93,32 @@ bool HasLogOfCurrentDisk(const NodeState& node, const proto::RegisterRequest& re
     if (replica_ids.contains(chunk->record.replicas[*index].id.value)) return true;
     is_member |= *index < kReplicaCount;
   }
-  // A disk that was rolled back in place shares the file ID with its original.
   const uint64_t file_id = request.log_file_id();
-  const bool is_file_id_shared =
-      std::ranges::count(node.record.former_disks(), file_id, &proto::DiskRecord::log_file_id) > 0;
-  return file_id != 0 && file_id == node.record.log_file_id() && !(is_file_id_shared && is_member);
+  if (file_id == 0 || file_id != node.record.log_file_id()) return false;
+  // A disk that was rolled back in place shares the file ID with its original, whose summary is
+  // older than the present disk ID.
+  return !is_member || !IsFileIdOfFormerDisk(node, file_id) ||
+         FindSavedBoot(state, node, request).disk_id() == node.record.disk_id();
 }
 
 // Whether the directory's summary shows that the node has changed its disk since a restored backup.
 bool HasSummaryOfLaterDisk(const ClusterState& state, const NodeState& node,
                            const proto::RegisterRequest& request) {
-  proto::ClusterSummary summary;
-  return !state.IsReconciled(node) && summary.ParseFromString(request.cluster_summary()) &&
-         summary.cluster_id() == state.cluster.record.cluster_id() &&
-         std::ranges::any_of(summary.boots(), [&](const proto::NodeBoot& boot) {
-           return boot.node_id() == node.id.value && boot.disk_id() != node.record.disk_id() &&
-                  boot.boot_count() > node.record.boot_count();
-         });
+  const proto::NodeBoot boot = FindSavedBoot(state, node, request);
+  return !state.IsReconciled(node) && boot.disk_id() != node.record.disk_id() &&
+         boot.boot_count() > node.record.boot_count();
+}
+
+// Whether another process's summary shows that the node has last registered with the directory's
+// log file, which a restored record does not have.
+bool HasLogOfReportedBoot(const ClusterState& state, const NodeState& node,
+                          const proto::RegisterRequest& request) {
+  const auto boot = state.reported_boots.find(node.id);
+  const uint64_t file_id = request.log_file_id();
+  return !state.IsReconciled(node) && boot != state.reported_boots.end() &&
+         boot->second.boot_count() > node.record.boot_count() && file_id != 0 &&
+         file_id == boot->second.log_file_id() && file_id != node.record.log_file_id() &&
+         !IsFileIdOfFormerDisk(node, file_id);
 }
 
 }  // namespace
@@ -107,9 +134,10 @@ bool IsOwnDirectory(const ClusterState& state, const NodeState& node,
     return has_never_served || IsDiskCurrent(state, node, request, peer_positions);
   }
   // A node without positions has no known disk.
-  const bool has_damaged_identity = request.is_damaged() && request.is_new_disk() &&
-                                    (node.positions.empty() || HasLogOfCurrentDisk(node, request) ||
-                                     HasSummaryOfLaterDisk(state, node, request));
+  const bool has_damaged_identity =
+      request.is_damaged() && request.is_new_disk() &&
+      (node.positions.empty() || HasLogOfCurrentDisk(state, node, request) ||
+       HasSummaryOfLaterDisk(state, node, request) || HasLogOfReportedBoot(state, node, request));
   // The record was restored from a backup that is older than the directory's admission.
   const bool is_newer_than_record = identity.registered_boot_count() > node.record.boot_count() ||
                                     (IsDiskFromBeforeRestore(state, request) &&

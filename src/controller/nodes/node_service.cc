@@ -4,13 +4,17 @@
 
 #include <algorithm>
 
+#include "controller/nodes/node_discovery.h"
 #include "controller/nodes/peer_positions.h"
 #include "controller/restore/restored_replicas.h"
+#include "controller/volumes/volume_service.h"
 #include "controller/volumes/witness_service.h"
 #include "rpc/node_name.h"
 
 namespace cleat {
 namespace {
+
+constexpr int kMaxDrainTokens = 4;
 
 using NameList = google::protobuf::RepeatedPtrField<std::string>;
 
@@ -139,9 +143,19 @@ Status MakeCancelledError(const NodeState& node) {
   return {StatusCode::kCancelled, "node {} has returned to service", node.record.name()};
 }
 
+// Whether `node` runs on a working disk. Fails with kUnavailable while that is unknown.
+Task<Result<bool>> IsNodeRunning(LeaderContext& context, NodeState& node) {
+  if (MayBeSearchingForLeader(context, node)) {
+    co_return Status(StatusCode::kUnavailable, "the new leader is waiting for node {} to report",
+                     node.record.name());
+  }
+  // A node that has just lost power still counts as up.
+  co_return node.HasRunningShards() && co_await IsProcessAnswering(context, node);
+}
+
+// `token` identifies the removal, drain or cancellation. It is zero in a drain of release 0.3.0.
 Task<Status> ChangeState(LeaderContext& context, NodeState& node, proto::NodeRecord::State state,
-                         const NameList& group_names, uint64_t removal_token = 0,
-                         bool is_lost = false) {
+                         const NameList& group_names, uint64_t token, bool is_lost = false) {
   // One at a time, so that concurrent drains cannot each count on the other's rack.
   const Semaphore::Permit lock = co_await context.state.cluster.write_lock.Acquire();
   while (context.writer.HasPendingWrite(node.id)) co_await context.transactions.WaitForCommit();
@@ -158,7 +172,11 @@ Task<Status> ChangeState(LeaderContext& context, NodeState& node, proto::NodeRec
   record.set_state(state);
   record.set_is_declared_lost(is_lost);
   node.session.declared_lost_sequence = node.session.sequence;
-  if (removal_token != 0) record.set_removal_token(removal_token);
+  if (state != proto::NodeRecord::REMOVING) {
+    AddRecentToken(*record.mutable_drain_tokens(), token, kMaxDrainTokens);
+  } else if (token != 0) {
+    record.set_removal_token(token);
+  }
   co_await context.writer.WriteNode(std::move(record));
   co_return Status();
 }
@@ -178,12 +196,14 @@ proto::NodeList ListNodes(ClusterState& state) {
 Task<Result<proto::NodeProgress>> DrainNode(LeaderContext& context,
                                             proto::DrainNodeRequest request) {
   CLEAT_CO_ASSIGN_OR_RETURN(NodeState* const node, FindNodeByName(context.state, request.name()));
-  if (request.is_poll() && !node->IsRemoved()) {
-    if (node->IsActive()) co_return MakeCancelledError(*node);
+  const uint64_t token = request.ticket().command_token();
+  const bool is_retry = std::ranges::count(node->record.drain_tokens(), token) > 0;
+  if ((request.is_poll() || is_retry) && !node->IsRemoved()) {
+    if (node->IsActive() && !request.cancel()) co_return MakeCancelledError(*node);
   } else if (request.cancel() || !node->IsBeingRemoved()) {
     CLEAT_CO_RETURN_IF_ERROR(co_await ChangeState(
         context, *node, request.cancel() ? proto::NodeRecord::ACTIVE : proto::NodeRecord::DRAINING,
-        request.group_names()));
+        request.group_names(), token));
   }
   co_return GetProgress(
       context.state, *node,
@@ -197,8 +217,7 @@ Task<Result<proto::NodeProgress>> RemoveNode(LeaderContext& context,
       request.is_poll() ||
       (request.request_token() != 0 && node->record.removal_token() == request.request_token());
   if (!is_retry && !node->IsRemoved()) {
-    // A node that has just lost power still counts as up.
-    const bool is_running = node->HasRunningShards() && co_await IsProcessAnswering(context, *node);
+    CLEAT_CO_ASSIGN_OR_RETURN(const bool is_running, co_await IsNodeRunning(context, *node));
     CLEAT_CO_RETURN_IF_ERROR(co_await ChangeState(context, *node, proto::NodeRecord::REMOVING,
                                                   request.group_names(), request.request_token(),
                                                   /*is_lost=*/!is_running));
@@ -211,8 +230,7 @@ Task<Result<proto::NodeProgress>> RemoveNode(LeaderContext& context,
 Task<Result<Empty>> ReplaceDisk(LeaderContext& context, proto::ReplaceDiskRequest request) {
   CLEAT_CO_ASSIGN_OR_RETURN(NodeState* const node, FindNodeByName(context.state, request.name()));
   const uint64_t probed_boot_count = node->record.boot_count();
-  // A node that has just lost power still counts as up.
-  const bool is_running = node->HasRunningShards() && co_await IsProcessAnswering(context, *node);
+  CLEAT_CO_ASSIGN_OR_RETURN(const bool is_running, co_await IsNodeRunning(context, *node));
   while (context.writer.HasPendingWrite(node->id)) co_await context.transactions.WaitForCommit();
   CLEAT_CO_RETURN_IF_ERROR(context.CheckCanChangeMetadata());
   if (request.request_token() != 0 &&

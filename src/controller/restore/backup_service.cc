@@ -110,6 +110,7 @@ proto::ClusterRecord ConvertCluster(proto::ClusterRecord cluster, uint64_t resto
   cluster.set_restore_version(restore_version);
   cluster.set_restore_token(token);
   cluster.set_needs_restore(false);
+  cluster.clear_last_announcement_id();  // The backup may lack the result of that recovery.
   return cluster;
 }
 

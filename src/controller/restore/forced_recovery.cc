@@ -19,6 +19,8 @@ namespace cleat {
 namespace {
 
 constexpr Duration kSummarySaveTimeout = 5s;
+constexpr std::string_view kDamagedStoreAdvice =
+    "A node with a damaged store counts once its data directory is saved and emptied";
 
 // A stopped node may be about to start on the disk that has the replica.
 bool IsMemberLostForGood(const ChunkState& chunk, uint8_t index) {
@@ -90,8 +92,8 @@ Result<Copyset> CheckRecovery(LeaderContext& context, const ChunkState& chunk,
                               const RecoverySource& source) {
   if (source.node == nullptr) {
     if (const std::optional<Copyset> copyset = SelectCopyset(context.state, chunk)) return *copyset;
-    return Status(StatusCode::kConflict, "chunk {} needs nodes on three racks; add them first",
-                  chunk.record.chunk.index);
+    return Status(StatusCode::kConflict, "chunk {} needs nodes on three racks; add them first. {}",
+                  chunk.record.chunk.index, kDamagedStoreAdvice);
   }
   NodeState& node = *source.node;
   if (!node.HasRunningShards()) {
@@ -107,9 +109,8 @@ Result<Copyset> CheckRecovery(LeaderContext& context, const ChunkState& chunk,
     return *copyset;
   }
   return Status(StatusCode::kConflict,
-                "chunk {} needs two nodes on racks other than {}; add them first. A node with a "
-                "damaged store counts once its data directory is saved and emptied",
-                chunk.record.chunk.index, node.record.rack());
+                "chunk {} needs two nodes on racks other than {}; add them first. {}",
+                chunk.record.chunk.index, node.record.rack(), kDamagedStoreAdvice);
 }
 
 struct Recovery {
@@ -211,6 +212,19 @@ bool MayHaveSnapshots(const ClusterState& state, const VolumeState& volume) {
   return volume.record.snapshot_id() != 0 || IsRestored(state, volume);
 }
 
+// Returns the IDs of the ordinary snapshots that `reported` or a controller's summary has.
+absl::btree_set<SnapshotId> ListReportedSnapshots(const ClusterState& state, VolumeId volume_id,
+                                                  const SnapshotTable& reported) {
+  absl::btree_set<SnapshotId> ids;
+  for (const auto& [id, description] : reported.GetDescriptions()) {
+    if (description.is_import_guard == 0) ids.insert(id);
+  }
+  for (const auto& [id, identity] : state.GetReportedSnapshotIdentities(volume_id)) {
+    if (id > reported.GetLatestId() || reported.HasLiveSnapshot(id, id)) ids.insert(id);
+  }
+  return ids;
+}
+
 // X9. Lists the snapshots after `intact_id` in `plan`. Returns the volume's record without them.
 // `reported` has the snapshots that restored metadata lacks.
 proto::VolumeRecord PlanSnapshotLoss(const ClusterState& state, const VolumeState& volume,
@@ -231,8 +245,8 @@ proto::VolumeRecord PlanSnapshotLoss(const ClusterState& state, const VolumeStat
     plan.add_lost_snapshots(snapshot.name());
     plan.add_lost_snapshot_ids(snapshot.snapshot_id());
   }
-  for (const auto& [id, description] : reported.GetDescriptions()) {
-    if (!lost_ids.Contains(id) || id <= record.snapshot_id() || description.is_import_guard != 0 ||
+  for (const SnapshotId id : ListReportedSnapshots(state, volume.GetId(), reported)) {
+    if (!lost_ids.Contains(id) || id <= record.snapshot_id() ||
         IsSnapshotDeleted(volume.record, id)) {
       continue;
     }
@@ -436,6 +450,17 @@ SnapshotLossAnnouncement PrepareAnnouncement(const VolumeState& volume,
   return announcement;
 }
 
+// The ID is stored, so that the summaries of every later leader show the announcement's end.
+Task<Status> AssignAnnouncementId(LeaderContext& context, SnapshotLossAnnouncement& announcement) {
+  const Semaphore::Permit lock = co_await context.state.cluster.write_lock.Acquire();
+  CLEAT_CO_RETURN_IF_ERROR(context.CheckCanChangeMetadata());
+  announcement.id = context.transactions.GetVersion() + 1;
+  proto::ClusterRecord cluster = context.state.cluster.record;
+  cluster.set_last_announcement_id(announcement.id);
+  co_await context.writer.WriteCluster(std::move(cluster));
+  co_return Status();
+}
+
 // The administrator keeps the deletions apart (kGetDeletionSummary).
 std::string EncodeRecoverySummary(ClusterState& state) {
   proto::ClusterSummary summary;
@@ -488,6 +513,8 @@ Task<Result<proto::ForcedRecoveryPlan>> ForceRecovery(LeaderContext& context,
     announcements.erase(announcement);
   };
   while (!required.unsaved_sources.empty()) {
+    if (announcement->second.id == 0)
+      CLEAT_CO_RETURN_IF_ERROR(co_await AssignAnnouncementId(context, announcement->second));
     announcement->second.snapshot_ids = required.lost_snapshot_ids;
     CLEAT_CO_RETURN_IF_ERROR(
         co_await SaveSummaryOnNodes(context, summaries, required.unsaved_sources));

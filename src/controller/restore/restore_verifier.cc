@@ -103,13 +103,21 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
   add_boots(summary.boots_before_restore());
   if (is_from_before_restore) add_boots(summary.boots());
   state.reported_deletions.AddSet(ListDeletedVolumes(summary));
+  state.reported_ended_announcement_ids.AddSet(IdSet(summary.ended_announcement_ids()));
   for (const proto::VolumeSize& volume : summary.volumes()) {
     const IdSet ids(volume.lost_snapshot_ids());
     if (ids != IdSet()) state.reported_lost_snapshot_ids[{volume.volume_id()}].AddSet(ids);
+    for (int index = 0;
+         index < std::min(volume.snapshot_ids_size(), volume.snapshot_identities_size()); ++index) {
+      if (volume.snapshot_ids(index) >= restore_version) continue;
+      state.reported_snapshot_identities[{volume.volume_id()}][volume.snapshot_ids(index)] =
+          volume.snapshot_identities(index);
+    }
     for (const proto::AnnouncedSnapshotLoss& loss : volume.announced_losses()) {
       if (!is_from_before_restore && !loss.is_from_before_restore()) continue;
-      AddAnnouncement({volume.volume_id()}, {IdSet(loss.snapshot_ids()), loss.chunk_count(),
-                                             loss.initial_writer_epoch()});
+      AddAnnouncement({volume.volume_id()},
+                      {IdSet(loss.snapshot_ids()), loss.chunk_count(), loss.initial_writer_epoch(),
+                       loss.id(), loss.is_confirmed()});
     }
   }
   // Its other `restore_versions` include those that rehearsals have reported.
@@ -120,7 +128,11 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
 void RestoreVerifier::AddAnnouncement(VolumeId id, SnapshotLossAnnouncement announcement) {
   ClusterState& state = context_.state;
   std::vector<SnapshotLossAnnouncement>& announcements = state.reported_announcements[id];
-  if (std::ranges::count(announcements, announcement) > 0) return;
+  for (SnapshotLossAnnouncement& known : announcements) {
+    if (known.id != announcement.id || known.snapshot_ids != announcement.snapshot_ids) continue;
+    known.is_confirmed |= announcement.is_confirmed;
+    return;
+  }
   announcements.push_back(std::move(announcement));
   const auto apply_records = [&](const absl::btree_map<ChunkId, ChunkRecord>& records) {
     for (auto entry = records.lower_bound({id, 0});
@@ -146,15 +158,14 @@ void RestoreVerifier::ConfirmAnnouncements(ChunkId chunk, const ChunkRecord& rec
       record.initial_writer_epoch >= state.cluster.record.restore_version()) {
     return;
   }
-  std::erase_if(reported->second, [&](const SnapshotLossAnnouncement& announcement) {
-    if (chunk.index >= announcement.chunk_count ||
+  for (SnapshotLossAnnouncement& announcement : reported->second) {
+    if (announcement.is_confirmed || chunk.index >= announcement.chunk_count ||
         (record.version != 0 && record.initial_writer_epoch < announcement.initial_writer_epoch)) {
-      return false;
+      continue;
     }
-    state.reported_lost_snapshot_ids[chunk.volume].AddSet(announcement.snapshot_ids);
+    announcement.is_confirmed = true;
     state.NoteSummaryChange(SummaryChange::kUrgent);
-    return true;
-  });
+  }
 }
 
 void RestoreVerifier::ConfirmRestore(uint64_t restore_version) {
@@ -191,6 +202,7 @@ void RestoreVerifier::Tick() {
   for (const std::string& name : context_.state.unlisted_node_names)
     AddPlaceholderNode(ComputeNodeId(name));
   volumes_.AdoptReportedSizes();
+  volumes_.AdoptConfirmedAnnouncements();
   volumes_.AdoptLostSnapshots();
   if (!context_.state.HasUnverifiedChunks() && !volumes_.IsBusy()) latest_records_.clear();
 }
@@ -348,6 +360,7 @@ Status RestoreVerifier::CheckSizeIsKnown(const VolumeState& volume) {
   if (volume.GetId().value >= state.cluster.record.restore_version()) return {};
   const NodeState* awaited_node = FindUnreportedNode(state);
   bool is_known = !volumes_.IsBusy() && !volumes_.HasUnstoredSnapshotLoss(volume) &&
+                  !volumes_.HasConfirmedAnnouncement(volume) &&
                   state.GetReportedSize(volume.GetId()) <= volume.record.size_bytes();
   // Two members of the last chunk have saved the size of any resize.
   if (const ChunkState& chunk = volume.chunks.back(); is_known && chunk.record.is_unverified) {

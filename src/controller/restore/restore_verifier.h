@@ -72,8 +72,8 @@ class RestoreVerifier {
   // Adds the summaries that were saved under the restore with `restore_version`.
   void ConfirmRestore(uint64_t restore_version);
   void AddAnnouncement(VolumeId id, SnapshotLossAnnouncement announcement);
-  // Takes the announced snapshots as lost if `record` may follow their recovery. An empty one, of a
-  // replica whose node has lost the record, may.
+  // Confirms the announcements whose recovery `record` may follow. An empty one, of a replica whose
+  // node has lost the record, may follow any.
   void ConfirmAnnouncements(ChunkId chunk, const ChunkRecord& record);
   // `record` is empty if the node has none.
   void AddEvidence(ChunkId chunk, const ChunkRecord& record);

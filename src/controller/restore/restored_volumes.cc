@@ -56,6 +56,32 @@ void RestoredVolumes::AdoptReportedSizes() {
   }
 }
 
+void RestoredVolumes::AdoptConfirmedAnnouncements() {
+  ClusterState& state = context_.state;
+  const auto have_nodes_reported = [&](VolumeId id) {
+    const VolumeState* volume = state.FindVolume(id);
+    return context_.Now() >= context_.inherited_lease_expiry &&
+           ((volume != nullptr && volume->HasVerifiedChunk()) ||
+            FindUnreportedNode(state) == nullptr);
+  };
+  for (auto& [id, announcements] : state.reported_announcements) {
+    const auto decide_announcement = [&](const SnapshotLossAnnouncement& announcement) {
+      if (state.reported_ended_announcement_ids.Contains(announcement.id)) return true;
+      if (!announcement.is_confirmed || !have_nodes_reported(id)) return false;
+      state.reported_lost_snapshot_ids[id].AddSet(announcement.snapshot_ids);
+      return true;
+    };
+    if (std::erase_if(announcements, decide_announcement) > 0)
+      state.NoteSummaryChange(SummaryChange::kUrgent);
+  }
+}
+
+bool RestoredVolumes::HasConfirmedAnnouncement(const VolumeState& volume) const {
+  const auto reported = context_.state.reported_announcements.find(volume.GetId());
+  return reported != context_.state.reported_announcements.end() &&
+         std::ranges::any_of(reported->second, &SnapshotLossAnnouncement::is_confirmed);
+}
+
 void RestoredVolumes::AdoptLostSnapshots() {
   ClusterState& state = context_.state;
   auto& reported = state.reported_lost_snapshot_ids;

@@ -18,6 +18,11 @@ class RestoredVolumes {
   void RequireChunk(ChunkId chunk);
   // Adopts what is possible of ClusterState::reported_sizes.
   void AdoptReportedSizes();
+  // X9. Takes the snapshots of each confirmed announcement as lost, once no node can still report
+  // the end of its recovery. Drops the announcements whose end is known.
+  void AdoptConfirmedAnnouncements();
+  // Whether that is still to be done for `volume`.
+  bool HasConfirmedAnnouncement(const VolumeState& volume) const;
   // X9. Stores ClusterState::reported_lost_snapshot_ids in the volumes' records.
   void AdoptLostSnapshots();
   // Whether that is still to be done for `volume`.

@@ -67,13 +67,16 @@ void SummaryKeeper::AddEarlierSummary(std::string summary) {
 Task<> SummaryKeeper::SetCurrentSummary(Clock& clock, const MetadataCache& cache) {
   // A ClusterState would allocate every chunk of these volumes.
   proto::ClusterSummary volumes;
-  for (const auto& [key, stored] : cache.ListValues(kVolumeKeyPrefix)) {
+  const auto values = cache.ListValues(kVolumeKeyPrefix);
+  const auto volume_count = static_cast<size_t>(std::ranges::distance(values));
+  for (const auto& [key, stored] : values) {
     proto::VolumeRecord record;
     if (!record.ParseFromString(stored.value)) co_return;
     proto::VolumeSize& volume = *volumes.add_volumes();
     volume.set_volume_id(record.volume_id());
     volume.set_size_bytes(record.size_bytes());
     *volume.mutable_lost_snapshot_ids() = record.lost_snapshot_ids();
+    AddLatestSnapshots(record, volume_count, volume);
     volumes.set_version(std::max(volumes.version(), record.version()));
   }
   MetadataSnapshot snapshot;

@@ -1,7 +1,10 @@
 #include "controller/restore/summary_publisher.h"
 
 #include <algorithm>
+#include <ranges>
 
+#include "controller/snapshots/snapshot_records.h"
+#include "rpc/snapshot_methods.h"
 #include "rpc/summary_digest.h"
 
 namespace cleat {
@@ -10,6 +13,8 @@ namespace {
 // Bounds what a burst of new volumes or nodes costs every node in traffic and syncs.
 constexpr Duration kRoutinePublicationInterval = 1s;
 constexpr size_t kMaxRecentDigests = 1024;
+// The volumes share it equally, but each lists at least one. A controller saves that every second.
+constexpr size_t kMaxSummarySnapshots = 8192;
 
 uint64_t GetStoredSize(ClusterState& state, VolumeId id) {
   const VolumeState* volume = state.FindVolume(id);
@@ -35,6 +40,8 @@ void AddAnnouncements(ClusterState& state, VolumeId id, proto::VolumeSize& entry
     loss.set_chunk_count(announcement.chunk_count);
     loss.set_initial_writer_epoch(announcement.initial_writer_epoch);
     loss.set_is_from_before_restore(is_from_before_restore);
+    loss.set_id(announcement.id);
+    loss.set_is_confirmed(announcement.is_confirmed);
   };
   for (const auto& [volume_id, announcement] : state.announced_snapshot_losses) {
     if (volume_id == id) add_announcement(announcement, /*is_from_before_restore=*/false);
@@ -43,13 +50,24 @@ void AddAnnouncements(ClusterState& state, VolumeId id, proto::VolumeSize& entry
   const auto reported = state.reported_announcements.find(id);
   if (reported == state.reported_announcements.end()) return;
   const auto is_verified = [](const ChunkState& chunk) { return !chunk.record.is_unverified; };
-  if (const VolumeState* volume = state.FindVolume(id);
-      volume != nullptr && std::ranges::all_of(volume->chunks, is_verified)) {
-    return;
-  }
+  const VolumeState* volume = state.FindVolume(id);
+  const bool may_get_record =
+      volume == nullptr || !std::ranges::all_of(volume->chunks, is_verified);
   for (const SnapshotLossAnnouncement& announcement : reported->second) {
-    add_announcement(announcement, /*is_from_before_restore=*/true);
+    if (may_get_record || announcement.is_confirmed)
+      add_announcement(announcement, /*is_from_before_restore=*/true);
   }
+}
+
+// A forced recovery does not outlive its leader. Only for the leader's `state`.
+IdSet ListEndedAnnouncements(const ClusterState& state) {
+  const proto::ClusterRecord& cluster = state.cluster.record;
+  IdSet ids = state.reported_ended_announcement_ids;
+  ids.AddRange(cluster.restore_version() + 1, cluster.last_announcement_id() + 1);
+  for (const auto& [volume_id, announcement] : state.announced_snapshot_losses) {
+    ids.RemoveRange(announcement.id, announcement.id + 1);
+  }
+  return ids;
 }
 
 uint64_t GetHighestRecordVersion(const ClusterState& state) {
@@ -71,6 +89,7 @@ void AddBoots(const ClusterState& state, bool has_positions, proto::ClusterSumma
     boot.set_disk_id(node->record.disk_id());
     boot.set_boot_count(node->record.boot_count());
     boot.set_boot_token(node->record.boot_token());
+    boot.set_log_file_id(node->record.log_file_id());
     if (!node->IsBeingRemoved()) boot.set_undone_removal_token(node->record.removal_token());
     if (has_positions)
       boot.mutable_positions()->Assign(node->positions.begin(), node->positions.end());
@@ -106,6 +125,8 @@ std::string EncodeSummary(ClusterState& state, bool has_positions) {
   if (has_positions) {
     summary.set_version(GetHighestRecordVersion(state));
     *summary.mutable_skipped_versions() = state.cluster.record.skipped_versions();
+  } else {
+    *summary.mutable_ended_announcement_ids() = ListEndedAnnouncements(state).Encode();
   }
 
   absl::btree_map<VolumeId, uint64_t> sizes;
@@ -126,8 +147,21 @@ std::string EncodeSummary(ClusterState& state, bool has_positions) {
     volume.set_is_from_before_restore(state.GetReportedSize(id) == size_bytes);
     *volume.mutable_lost_snapshot_ids() = ListLostSnapshots(state, id).Encode();
     AddAnnouncements(state, id, volume);
+    if (const VolumeState* stored = state.FindVolume(id); stored != nullptr && has_positions)
+      AddLatestSnapshots(stored->record, sizes.size(), volume);
   }
   return summary.SerializeAsString();
+}
+
+void AddLatestSnapshots(const proto::VolumeRecord& volume, size_t volume_count,
+                        proto::VolumeSize& entry) {
+  const size_t max_count = std::max<size_t>(kMaxSummarySnapshots / volume_count, 1);
+  for (const proto::Snapshot& snapshot : volume.snapshots() | std::views::reverse) {
+    if (IsPending(snapshot) || IsImportSnapshotName(snapshot.name())) continue;
+    entry.add_snapshot_ids(snapshot.snapshot_id());
+    entry.add_snapshot_identities(snapshot.identity());
+    if (std::cmp_equal(entry.snapshot_ids_size(), max_count)) return;
+  }
 }
 
 proto::ClusterSummary ExtractDeletions(const proto::ClusterSummary& summary) {

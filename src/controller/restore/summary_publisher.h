@@ -12,6 +12,11 @@ namespace cleat {
 // metadata does not reflect yet, so it can replace their summaries.
 std::string EncodeSummary(ClusterState& state, bool has_positions = true);
 
+// Adds the latest snapshots of `volume` to its `entry` in a controller's summary, which has
+// `volume_count` entries.
+void AddLatestSnapshots(const proto::VolumeRecord& volume, size_t volume_count,
+                        proto::VolumeSize& entry);
+
 // Returns `summary` with only the IDs of the deleted volumes, and what identifies its history.
 proto::ClusterSummary ExtractDeletions(const proto::ClusterSummary& summary);
 

@@ -1,5 +1,6 @@
 #include "controller/snapshots/import_guard.h"
 
+#include "controller/snapshots/snapshot_records.h"
 #include "controller/volumes/open_writers.h"
 #include "rpc/snapshot_methods.h"
 
@@ -38,7 +39,7 @@ Status CheckCanCreateGuard(const proto::VolumeRecord& volume,
 bool IsAwaitingImport(const proto::VolumeRecord& volume) {
   // A restore and a forced recovery raise the writer epoch, and a guard that times out takes an ID.
   return volume.is_import_target() &&
-         (volume.writer_epoch() == 0 || (volume.snapshot_id() == volume.initial_guard_id() &&
+         (volume.writer_epoch() == 0 || (IsInitialGuardId(volume, volume.snapshot_id()) &&
                                          FindImportGuard(volume.snapshots()) == nullptr));
 }
 

@@ -60,7 +60,9 @@ Task<> SnapshotMarker::RunRounds() {
       }
       if (volume->record.needs_snapshot_markers() || round_.reported != round_.target) {
         proto::VolumeRecord record = volume->record;
-        ApplyReportedSnapshots(record, round_.reported, context_.GenerateId());
+        ApplyReportedSnapshots(record, round_.reported,
+                               context_.state.GetReportedSnapshotIdentities(volume_id_),
+                               context_.GenerateId());
         AddMarkerPositions(*volume, record);
         co_await context_.writer.WriteVolume(std::move(record));
       }

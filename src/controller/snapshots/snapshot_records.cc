@@ -11,6 +11,9 @@
 namespace cleat {
 namespace {
 
+// Far below the lead of a restore version, so that the next term exceeds every ID (X1).
+constexpr SnapshotId kInitialGuardIdMultiple = 1024;
+
 // For an ID that the record does not list.
 bool IsLost(const proto::VolumeRecord& volume, SnapshotId id) {
   return IdSet(volume.lost_snapshot_ids()).Contains(id);
@@ -48,6 +51,18 @@ void AddRecoveredSnapshot(proto::VolumeRecord& volume, SnapshotId id,
 }  // namespace
 
 std::string MakeRecoveredSnapshotName(SnapshotId id) { return fmt::format("recovered-{}", id); }
+
+bool IsInitialGuardId(const proto::VolumeRecord& volume, SnapshotId id) {
+  return volume.is_import_target() && id % kInitialGuardIdMultiple == 0;
+}
+
+SnapshotId SelectSnapshotId(const proto::VolumeRecord& volume, SnapshotId min_id,
+                            bool is_initial_guard) {
+  CLEAT_CHECK(volume.is_import_target() || !is_initial_guard);
+  SnapshotId id = std::max({volume.snapshot_id() + 1, min_id, kMinSnapshotId});
+  while (IsInitialGuardId(volume, id) != is_initial_guard) ++id;
+  return id;
+}
 
 SnapshotId GetPendingSnapshotId(const proto::VolumeRecord& volume) {
   const auto last = volume.snapshots().rbegin();
@@ -130,7 +145,7 @@ bool AddLostSnapshots(proto::VolumeRecord& volume, const IdSet& ids) {
 }
 
 void ApplyReportedSnapshots(proto::VolumeRecord& volume, const SnapshotTable& reported,
-                            uint64_t first_identity) {
+                            const SnapshotIdentities& known_identities, uint64_t first_identity) {
   const SnapshotTable marked = BuildSnapshotTable(volume);
   for (const RecordHeader& marker : marked.ListMissingMarkers({}, reported)) {
     RemoveSnapshots(volume, marker.GetDeletedSnapshots());
@@ -152,9 +167,16 @@ void ApplyReportedSnapshots(proto::VolumeRecord& volume, const SnapshotTable& re
   for (const proto::IdRange& ids : intact_ids.Encode()) {
     for (SnapshotId id = ids.begin();
          id < ids.end() && volume.snapshots_size() < kMaxSnapshotsPerVolume; ++id) {
-      // It may be the temporary snapshot of a half-imported volume.
-      if (!reported.GetDescriptions().contains(id) && FindImportGuard(volume.snapshots())) continue;
-      AddRecoveredSnapshot(volume, id, FindDescription(volume, reported, id), first_identity++);
+      // It may be the temporary snapshot of a half-imported volume, or an unfinished guard.
+      if (!reported.GetDescriptions().contains(id) &&
+          (FindImportGuard(volume.snapshots()) || IsInitialGuardId(volume, id))) {
+        continue;
+      }
+      // Without a description, it may get another size than it had.
+      const bool is_known =
+          known_identities.contains(id) && reported.GetDescriptions().contains(id);
+      AddRecoveredSnapshot(volume, id, FindDescription(volume, reported, id),
+                           is_known ? known_identities.at(id) : first_identity++);
     }
   }
   for (const auto& [id, description] : reported.GetDescriptions()) {

@@ -2,7 +2,7 @@
 
 // Pure functions on the snapshots in a volume's record.
 
-#include "controller/metadata/id_set.h"
+#include "controller/metadata/cluster_state.h"
 #include "replication/snapshot_table.h"
 #include "rpc/metadata.pb.h"
 
@@ -13,6 +13,13 @@ inline constexpr SnapshotId kMinSnapshotId = 2;
 inline bool IsPending(const proto::Snapshot& snapshot) { return snapshot.size_bytes() == 0; }
 // The name of a snapshot that restored metadata lacks.
 std::string MakeRecoveredSnapshotName(SnapshotId id);
+// Whether `id` is zero, or is reserved for the guards that an import's new volume gets while it
+// awaits that import. A restore thus recognizes such a guard from any of its markers (X12).
+bool IsInitialGuardId(const proto::VolumeRecord& volume, SnapshotId id);
+// X1. Returns the lowest unused ID from `min_id` on for which IsInitialGuardId is
+// `is_initial_guard`.
+SnapshotId SelectSnapshotId(const proto::VolumeRecord& volume, SnapshotId min_id,
+                            bool is_initial_guard);
 // Returns zero if no snapshot is pending.
 SnapshotId GetPendingSnapshotId(const proto::VolumeRecord& volume);
 // Returns null if there is none. The result may be pending.
@@ -34,8 +41,9 @@ bool AddLostSnapshots(proto::VolumeRecord& volume, const IdSet& ids);
 
 // X7. Every chunk has logged BuildSnapshotTable(volume), and `reported` is the union of their
 // tables. Completes the pending snapshot. Restored metadata also gains the snapshots that were
-// created after its backup, with identities from `first_identity` on, and loses the deleted ones.
+// created after its backup, and loses the deleted ones. Those that `known_identities` lacks get
+// identities from `first_identity` on.
 void ApplyReportedSnapshots(proto::VolumeRecord& volume, const SnapshotTable& reported,
-                            uint64_t first_identity);
+                            const SnapshotIdentities& known_identities, uint64_t first_identity);
 
 }  // namespace cleat

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "controller/nodes/node_discovery.h"
 #include "controller/snapshots/import_guard.h"
 #include "controller/snapshots/snapshot_records.h"
 #include "controller/volumes/open_writers.h"
@@ -135,6 +136,9 @@ Task<Result<proto::SnapshotList>> SnapshotService::ListSnapshots(
   const Status survey = co_await WaitForRestoredSnapshots(request.volume_name());
   CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* volume,
                             FindPermittedVolume(context_.state, request.volume_name(), peer));
+  // An import that reverts its writes needs `reserve_bytes`.
+  if (FindImportGuard(volume->record.snapshots()) != nullptr)
+    CLEAT_CO_RETURN_IF_ERROR(CheckNodesAreDiscovered(context_));
   proto::SnapshotList list;
   list.set_volume_id(volume->GetId().value);
   list.set_is_incomplete(!survey.ok());
@@ -265,9 +269,9 @@ Task<Result<SnapshotId>> SnapshotService::StoreSnapshot(
   }
   proto::VolumeRecord record = volume->record;
   // Each ID takes a transaction, so the term also exceeds the IDs that restored metadata lacks.
-  const SnapshotId id = std::max({record.snapshot_id() + 1, context_.term, kMinSnapshotId});
-  if (IsAwaitingImport(record) && request.name() == kImportSnapshotName)
-    record.set_initial_guard_id(id);
+  const SnapshotId id = SelectSnapshotId(
+      record, context_.term,
+      /*is_initial_guard=*/IsAwaitingImport(record) && request.name() == kImportSnapshotName);
   record.set_snapshot_id(id);
   record.set_needs_snapshot_markers(true);
   proto::Snapshot& snapshot = *record.add_snapshots();

@@ -30,6 +30,7 @@ namespace {
 
 constexpr size_t kMaxCreationsPerTransaction = 64;
 constexpr int kMaxDeletionTokens = 256;
+constexpr int kMaxLimitTokens = 8;
 constexpr size_t kMaxListedUsers = 8;
 constexpr Duration kFirstProbeTimeout = 3s;  // See PeerProber.
 constexpr Duration kChunkCreationTimeout = 30s;
@@ -444,7 +445,10 @@ Task<Result<proto::VolumeSummary>> LimitVolume(LeaderContext& context,
   co_await WaitUntilWritable(context, request.name());
   CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* volume, FindWritableVolume(context, request.name()));
   CLEAT_CO_RETURN_IF_ERROR(CheckVolumeId(volume->record, request.volume_id()));
+  const uint64_t token = request.ticket().command_token();
+  if (std::ranges::count(volume->record.limit_tokens(), token) > 0) co_return Summarize(*volume);
   proto::VolumeRecord record = volume->record;
+  AddRecentToken(*record.mutable_limit_tokens(), token, kMaxLimitTokens);
   if (request.has_iops_limit()) record.set_iops_limit(request.iops_limit());
   if (request.has_bandwidth_limit()) record.set_bandwidth_limit(request.bandwidth_limit());
   record.set_has_changed_limits(true);

@@ -188,7 +188,7 @@ TEST_F(SnapshotTest, RecoveredSnapshotKeepsItsSize) {
   EXPECT_EQ((*handle)->GetSizeBytes(), 2 * kChunkBytes) << "the snapshot has a later size";
 }
 
-TEST_F(SnapshotTest, DISABLED_RecoveredSnapshotKeepsItsIdentity) {
+TEST_F(SnapshotTest, RecoveredSnapshotKeepsItsIdentity) {
   const auto backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
   const SnapshotId id = WriteAndCreateSnapshot();
   const auto get_identity = [&] {
@@ -242,7 +242,7 @@ TEST_F(SnapshotTest, ForcedRecoveryDeletesTheSnapshotsThatTheSurvivorLacks) {
 }
 
 // K1203. Neither the restored metadata nor the survivor has a record of the snapshot.
-TEST_F(SnapshotTest, DISABLED_ForcedRecoveryListsALostSnapshotFromAfterTheBackup) {
+TEST_F(SnapshotTest, ForcedRecoveryListsALostSnapshotFromAfterTheBackup) {
   const auto backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
   WriteCells();
   const std::vector<Node*> lost_nodes = {&FindPrimary(), FindBackups()[0]};

@@ -302,6 +302,38 @@ TEST_F(BoundedWorkTest, MillionsOfValuesAreNotParsed) {
   }
 }
 
+// K1140. One credential lists the largest reader states as often as its requests are admitted.
+TEST_F(BoundedWorkTest, ResponseBytesOfOneCredential) {
+  StartWithChunks(1);
+  SelectLeader();
+  ConnectWithNewCredential();
+  proto::PublishReaderStateRequest state;
+  state.set_volume_id(volume_id_.value);
+  state.set_state(std::string(kMaxReaderStateBytes, 's'));
+  for (uint64_t handle_id = 1; handle_id <= kMaxReaderStatesPerVolume; ++handle_id) {
+    state.set_handle_id(handle_id);
+    ASSERT_TRUE(
+        WaitForBoundedCall(StartCall(kPublishReaderState.id, state.SerializeAsString())).ok());
+  }
+  proto::ListReaderStatesRequest request;
+  request.set_volume_id(volume_id_.value);
+  const auto list_states = [&] {
+    return simulation_.RunUntilDone(StartCall(kListReaderStates.id, request.SerializeAsString()));
+  };
+  uint64_t response_bytes = 0;
+  for (const Duration end_time = simulation_.GetTime() + 2s; simulation_.GetTime() < end_time;) {
+    if (const auto response = list_states(); response.ok())
+      response_bytes += response->body.bytes.size();
+    simulation_.RunFor(4ms);
+  }
+  EXPECT_LT(response_bytes, 128 * kMiB);
+  // The rate of a writer's periodic polls is admitted at once.
+  for (int count = 0; count < 10; ++count) {
+    simulation_.RunFor(1s);
+    EXPECT_TRUE(list_states().ok());
+  }
+}
+
 // K1141. One credential reports as many handles as its rate limit allows before they expire.
 TEST_F(BoundedWorkTest, HandlesOfOneVolume) {
   StartWithChunks(1);

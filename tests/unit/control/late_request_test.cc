@@ -376,8 +376,8 @@ TEST_F(LateRequestTest, RepetitionAtTheNextLeaderRevivesNothing) {
   EXPECT_EQ(Call(kCreateVolume, volume).status().code(), StatusCode::kNotFound);
 }
 
-// K896, which tests/simulation/open_bugs.txt runs as an expected failure.
-TEST_F(LateRequestTest, DISABLED_RepetitionAtTheNextLeaderUndoesNoLaterCommand) {
+// K896
+TEST_F(LateRequestTest, RepetitionAtTheNextLeaderUndoesNoLaterCommand) {
   proto::LimitVolumeRequest first;
   first.set_name("v");
   first.set_iops_limit(100);
@@ -390,7 +390,27 @@ TEST_F(LateRequestTest, DISABLED_RepetitionAtTheNextLeaderUndoesNoLaterCommand) 
   EXPECT_EQ(DescribeVolume().volume().iops_limit(), 200) << "the command was executed again";
 }
 
-// K896, likewise. A command of release 0.3.0 has no ticket.
+// K896
+TEST_F(LateRequestTest, RepeatedDrainAtTheNextLeaderUndoesNoCancellation) {
+  StartNode(AddNode("spare", nodes_[0].rack));
+  simulation_.RunFor(2s);
+  proto::DrainNodeRequest drain;
+  drain.set_name("spare");
+  proto::DrainNodeRequest cancellation = drain;
+  cancellation.set_cancel(true);
+  ASSERT_TRUE(SendCopy(kDrainNode, drain, GetTicket(1)).ok());  // Its answer is lost.
+  ASSERT_TRUE(SendCopy(kDrainNode, cancellation, GetTicket(2)).ok());
+  ChangeLeader();
+  simulation_.RunFor(3s);
+  EXPECT_EQ(SendCopy(kDrainNode, drain, GetTicket(1)).code(), StatusCode::kCancelled);
+  EXPECT_EQ(DescribeNode("spare").state(), "up");
+  ASSERT_TRUE(Call(kDrainNode, drain).ok());
+  EXPECT_TRUE(SendCopy(kDrainNode, cancellation, GetTicket(2)).ok());
+  EXPECT_EQ(DescribeNode("spare").state(), "drained");
+}
+
+// K896, which tests/simulation/open_bugs.txt runs as an expected failure. A command of release
+// 0.3.0 has no ticket.
 TEST_F(LateRequestTest, DISABLED_CopyWithoutATicketFollowsNoRefusal) {
   proto::LimitVolumeRequest request;
   request.set_name("later");

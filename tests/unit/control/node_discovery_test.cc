@@ -5,6 +5,7 @@
 #include "client/snapshot_requests.h"
 #include "controller/metadata/metadata_keys.h"
 #include "rpc/heartbeat_methods.h"
+#include "rpc/snapshot_methods.h"
 #include "simulation/harness/message_decoding.h"
 #include "unit/control/test_cluster.h"
 
@@ -32,19 +33,20 @@ class NodeDiscoveryTest : public ClusterTest {
     GetClusterStatus();
   }
 
-  // Returns once the other nodes have reached a new leader. Node `name` follows 500 ms later.
-  void ElectLeaderWithLateNode(const std::string& name) {
+  // Returns once the other nodes have reached a new leader. Node `name` follows after `delay`.
+  void ElectLeaderWithLateNode(const std::string& name, Duration delay = 500ms) {
     simulation_.GetNetwork().SetFilter([name](const auto& from, const auto&, const Message& sent) {
       const bool is_late = from.machine == name && MatchMessage(sent, kHeartbeat);
       return is_late ? FilterAction::kHold : FilterAction::kDeliver;
     });
     RestartControllers();
-    ASSERT_TRUE(WaitUntil([&] { return GetClusterStatus().live_node_count() == 2; }));
-    release_ = ReleaseHeartbeats();
+    ASSERT_TRUE(
+        WaitUntil([&] { return GetClusterStatus().live_node_count() == nodes_.size() - 1; }));
+    release_ = ReleaseHeartbeats(delay);
   }
 
-  Task<> ReleaseHeartbeats() {
-    co_await Sleep(administrator_->controllers.GetClock(), 500ms);
+  Task<> ReleaseHeartbeats(Duration delay) {
+    co_await Sleep(administrator_->controllers.GetClock(), delay);
     simulation_.GetNetwork().SetFilter(nullptr);
     simulation_.GetNetwork().ReleaseHeldMessages();
   }
@@ -60,6 +62,71 @@ TEST_F(NodeDiscoveryTest, DiskOfRunningNodeIsNotReplaced) {
   ElectLeaderWithLateNode("node0");
   EXPECT_THAT(simulation_.RunUntilDone(StartReplaceDiskCall("node0")).status().message(),
               testing::HasSubstr("is running on a working disk"));
+}
+
+// K1193. The node's heartbeats soon go through a peer.
+TEST_F(NodeDiscoveryTest, DiskOfNodeThatFindsTheLeaderSlowlyIsNotReplaced) {
+  ElectLeaderWithLateNode("node0", /*delay=*/6s);
+  EXPECT_THAT(simulation_.RunUntilDone(StartReplaceDiskCall("node0")).status().message(),
+              testing::HasSubstr("is running on a working disk"));
+}
+
+// K1193.
+TEST_F(NodeDiscoveryTest, NodeThatFindsTheLeaderSlowlyIsNotDeclaredLost) {
+  StartNode(AddNode("spare", nodes_[0].rack));
+  simulation_.RunFor(2s);
+  bool is_declared_lost = false;
+  etcds_.back().SetCommitObserver([&](const Transaction& transaction) {
+    for (const Put& put : transaction.puts) {
+      proto::NodeRecord record;
+      is_declared_lost |= put.key.starts_with(kNodeKeyPrefix) &&
+                          record.ParseFromString(put.value) && record.is_declared_lost();
+    }
+  });
+  ElectLeaderWithLateNode("node0", /*delay=*/6s);
+  proto::RemoveNodeRequest request;
+  request.set_name("node0");
+  EXPECT_TRUE(Call(kRemoveNode, request).ok());
+  etcds_.back().SetCommitObserver(nullptr);
+  EXPECT_FALSE(is_declared_lost);
+}
+
+TEST_F(NodeDiscoveryTest, DiskOfNodeThatNoPeerHearsIsReplacedSoon) {
+  nodes_[0].machine->LosePower();
+  simulation_.RunFor(5s);
+  RestartControllers();
+  const Duration start_time = simulation_.GetTime();
+  EXPECT_TRUE(simulation_.RunUntilDone(StartReplaceDiskCall("node0")).ok());
+  EXPECT_LT(simulation_.GetTime() - start_time, 3s);
+}
+
+// K1086.
+TEST_F(NodeDiscoveryTest, StatusDoesNotCallAnUnreportedNodeDown) {
+  ElectLeaderWithLateNode("node0");
+  EXPECT_THAT(GetStatusText(), testing::HasSubstr("node0 has not reported to the new leader"));
+}
+
+// K1086.
+TEST_F(NodeDiscoveryTest, ImportGetsTheReserveOfTheDisks) {
+  proto::CreateVolumeRequest creation;
+  creation.set_name("target");
+  creation.set_size_bytes(kChunkBytes);
+  creation.set_request_token(1);
+  ASSERT_TRUE(Call(kCreateVolume, creation).ok());
+  proto::CreateSnapshotRequest guard;
+  guard.set_volume_name("target");
+  guard.set_name(std::string(kImportSnapshotName));
+  guard.set_identity(1);
+  guard.mutable_import_claim()->set_guard_identity(1);
+  ASSERT_TRUE(Call(kCreateSnapshot, guard).ok());
+  simulation_.GetNetwork().SetFilter([](const auto&, const auto&, const Message& sent) {
+    return MatchMessage(sent, kHeartbeat) ? FilterAction::kHold : FilterAction::kDeliver;
+  });
+  RestartControllers();
+  release_ = ReleaseHeartbeats(500ms);
+  proto::ListSnapshotsRequest request;
+  request.set_volume_name("target");
+  EXPECT_GT(Call(kListSnapshots, request)->reserve_bytes(), 0);
 }
 
 TEST_F(NodeDiscoveryTest, FullDiskRefusesSnapshot) {

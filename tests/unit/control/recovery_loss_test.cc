@@ -218,6 +218,75 @@ TEST_F(RecoveryLossTest, RestoreIgnoresAnnouncementOnNodeWithoutReplica) {
   EXPECT_THAT(ReadSnapshots(), ElementsAre("mon"));
 }
 
+// K1089. A node without a replica keeps the announcement of a refused recovery until a restore. The
+// parameter is whether that node reports before the others.
+class WithdrawnAnnouncementTest : public RecoveryLossTest,
+                                  public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    StartWithVolume(3, 3);
+    const auto [request, disks] = LoseDisksWithSnapshot("mon");
+    StartNode(AddNode("other", nodes_[0].rack));
+    simulation_.RunFor(5s);
+    DropHeartbeatsAfterSummary();
+    auto call = administrator_->controllers.CallOnce(kForceRecovery, request, 30s);
+    simulation_.RunFor(2500ms);
+    GetNode("other").machine->LosePower();
+    ASSERT_FALSE(simulation_.RunUntilDone(call).ok());
+    simulation_.GetNetwork().SetFilter(nullptr);
+    for (const size_t index : {1, 2}) {
+      nodes_[index].machine->LosePower();
+      nodes_[index].ReplaceDisk(disks[index - 1]);
+      StartNode(nodes_[index]);
+    }
+    ASSERT_TRUE(WaitUntilHealthy());
+  }
+
+  // node0 loses the files whose names contain `lost_file_name`, unless that is empty.
+  void RestoreAndStartAllNodes(const std::string& lost_file_name = {}) {
+    simulation_.RunFor(5s);
+    const proto::RestoreRequest backup = BackUp();
+    for (TestNode& node : nodes_) node.machine->LosePower();
+    if (!lost_file_name.empty()) {
+      DriveSnapshot files = nodes_[0].machine->GetDrive().TakeSnapshot();
+      ASSERT_GT(std::erase_if(files,
+                              [&](auto& file) {
+                                return file.first.find(lost_file_name) != std::string::npos;
+                              }),
+                0);
+      nodes_[0].machine->GetDrive().RestoreSnapshot(files);
+    }
+    LoseEtcd();
+    ASSERT_TRUE(Restore(backup).ok());
+    for (const size_t index : GetParam() ? std::array{3, 0, 1, 2} : std::array{0, 1, 2, 3}) {
+      StartNode(nodes_[index]);
+      simulation_.RunFor(12s);
+    }
+    ASSERT_TRUE(WaitUntilHealthy());
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(, WithdrawnAnnouncementTest, testing::Bool());
+
+TEST_P(WithdrawnAnnouncementTest, LaterRecoveryDoesNotConfirmIt) {
+  simulation_.RunFor(5s);
+  for (const size_t index : {1, 2}) {
+    nodes_[index].machine->LosePower();
+    nodes_[index].ReplaceDisk();
+  }
+  for (const size_t index : {1, 2}) StartNode(nodes_[index]);
+  simulation_.RunFor(15s);
+  ASSERT_THAT(ForceRecovery().lost_snapshots(), IsEmpty());
+  ASSERT_TRUE(WaitUntilHealthy());
+  RestoreAndStartAllNodes();
+  EXPECT_THAT(ReadSnapshots(), ElementsAre("mon"));
+}
+
+TEST_P(WithdrawnAnnouncementTest, LostRecordDoesNotConfirmIt) {
+  RestoreAndStartAllNodes("chunk-records");
+  EXPECT_THAT(ReadSnapshots(), ElementsAre("mon"));
+}
+
 enum class ReportOrder : uint8_t { kRecordsFirst, kAnnouncementFirst, kElectionBetween };
 
 class AnnouncedLossTest : public RecoveryLossTest,
@@ -342,6 +411,57 @@ TEST_F(RecoveryLossTest, PlanListsLostSnapshotsThatTheBackupLacks) {
   proto::ForceRecoveryRequest request;
   request.set_name("v");
   EXPECT_THAT(Call(kForceRecovery, request)->lost_snapshot_ids(), ElementsAre(id));
+}
+
+// K1203, K534. Only the controllers have a record of the snapshots after the backup.
+class UnlistedSnapshotTest : public RecoveryLossTest {
+ protected:
+  // Restarts the controllers on an empty etcd.
+  void LoseEtcdAndRestore(const proto::RestoreRequest& backup) {
+    simulation_.RunFor(2s);
+    LoseEtcd();
+    ASSERT_TRUE(Restore(backup).ok());
+    simulation_.RunFor(30s);
+  }
+
+  void CheckPlanListsLostSnapshot() {
+    StartWithVolume(3, 3);
+    const proto::RestoreRequest backup = BackUp();
+    const auto ids = LoseDisksWithSnapshot("mon").first.accepted_snapshot_ids();
+    LoseEtcdAndRestore(backup);
+    EXPECT_THAT(ForceRecovery().lost_snapshot_ids(), testing::ElementsAreArray(ids))
+        << "the plan omits the lost snapshot";
+  }
+
+  void CheckSnapshotKeepsItsIdentity() {
+    StartWithVolume(3, 3);
+    const proto::RestoreRequest backup = BackUp();
+    const SnapshotId id = WriteAndCreateSnapshot("mon");
+    const uint64_t identity = OpenReader("v@mon")->GetSnapshot()->identity;
+    LoseEtcdAndRestore(backup);
+    ASSERT_THAT(ReadSnapshots(), ElementsAre("mon"));
+    EXPECT_EQ(OpenReader(fmt::format("v@recovered-{}", id))->GetSnapshot()->identity, identity)
+        << "the snapshot has a new identity";
+  }
+};
+
+TEST_F(UnlistedSnapshotTest, PlanListsItFromAStateDirectory) {
+  has_controller_disks_ = true;
+  CheckPlanListsLostSnapshot();
+}
+
+TEST_F(UnlistedSnapshotTest, ItKeepsItsIdentityFromAStateDirectory) {
+  has_controller_disks_ = true;
+  CheckSnapshotKeepsItsIdentity();
+}
+
+// tests/simulation/open_bugs.txt runs these two as expected failures.
+TEST_F(UnlistedSnapshotTest, DISABLED_PlanListsItWithoutStateDirectories) {
+  CheckPlanListsLostSnapshot();
+}
+
+TEST_F(UnlistedSnapshotTest, DISABLED_ItKeepsItsIdentityWithoutStateDirectories) {
+  CheckSnapshotKeepsItsIdentity();
 }
 
 // K682.

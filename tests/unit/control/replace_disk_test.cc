@@ -64,6 +64,15 @@ TEST_F(ReplaceDiskTest, NodeJoinsBesideOneOfThreeControllers) {
       << "the node waited for a second controller";
 }
 
+// K336, which tests/simulation/open_bugs.txt runs as an expected failure.
+TEST_F(ReplaceDiskTest, DISABLED_NewNodeJoinsBesideOneOfThreeControllers) {
+  StartWithVolume(3, 3);
+  for (const size_t index : {0, 1}) controllers_[index].machine->CrashProcesses();
+  StartNode(AddNode("node3", "rack0"));
+  EXPECT_TRUE(WaitUntil([&] { return GetClusterStatus().live_node_count() == 4; }))
+      << "the new node waited for a second controller";
+}
+
 TEST_F(ReplaceDiskTest, StaleCopyIsRefusedAndTheDiskReturnsWithoutCommand) {
   StartWithVolume(3, 3);
   const DriveSnapshot stale_copy = nodes_[0].machine->GetDrive().TakeSnapshot();
