@@ -68,10 +68,8 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolumeOnce(std::string name, A
   const proto::VolumeRoutes& routes = *response;
   use.set_volume_id(routes.volume_id());
   use.set_cluster_id(routes.cluster_id());
-  if (request.as_writer()) {
-    use.set_writer_epoch(routes.writer_epoch());
-    use.set_recovery_writer_epoch(routes.recovery_writer_epoch());
-  }
+  if (request.as_writer()) use.set_writer_epoch(routes.writer_epoch());
+  use.set_recovery_writer_epoch(routes.recovery_writer_epoch());
   if (routes.has_snapshot()) {
     co_return std::make_unique<RemoteSnapshot>(*connections_, routes, std::move(use));
   }

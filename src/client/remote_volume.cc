@@ -110,7 +110,10 @@ Task<Result<Buffer>> RemoteVolume::ReadPart(ByteRange range, Duration timeout) {
       if (offset > 0) co_await executor_.WaitForSlice(WorkClass::kBacklog);
       crc = ComputeCrc32c(data.substr(offset, kBytesPerSlice), crc);
     }
-    if (data.size() == range.length && crc == call.GetResponse().payload_crc) co_return payload;
+    if (data.size() == range.length && crc == call.GetResponse().payload_crc) {
+      use_.MarkReadSucceeded();
+      co_return payload;
+    }
   }
   co_return Status(StatusCode::kCorruptData,
                    "{} responses for offset {} with length {} of chunk {} failed their checksum",

@@ -24,7 +24,7 @@ void AddExpirations(Network& network, proto::VolumeUser& user) {
 }  // namespace
 
 Task<> UseReporter::ReportUntilClosed(Source& source) {
-  const Duration interval = source.IsWriter() ? kWriterReportInterval : kUseReportInterval;
+  const Duration interval = source.IsWitness() ? kWriterReportInterval : kUseReportInterval;
   WitnessRequests& witness_requests = source.GetWitnessRequests();
   size_t controller_index = route_source_.GetLeaderIndex();
   const absl::Cleanup report_close = [&] {

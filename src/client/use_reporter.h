@@ -15,7 +15,9 @@ class UseReporter {
   class Source {
    public:
     virtual ~Source() = default;
-    virtual bool IsWriter() const = 0;
+    // Whether a merge (M5) or a metadata restore may need its reports, which are then more
+    // frequent.
+    virtual bool IsWitness() const = 0;
     virtual WitnessRequests& GetWitnessRequests() = 0;
     // Takes and answers the witness requests.
     virtual proto::ReportUseRequest BuildReport() = 0;

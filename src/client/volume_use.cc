@@ -3,7 +3,7 @@
 namespace cleat {
 
 proto::ReportUseRequest VolumeUse::BuildReport() {
-  proto::ReportUseRequest request = identity_;
+  proto::ReportUseRequest request = BuildCommonFields();
   const std::span<AcknowledgedRecords> records = router_.GetAcknowledgedRecords();
   for (const auto& [chunk_index, epoch] : GetWitnessRequests().TakeRequests()) {
     // A reader may have seen that write, and it is not repeated. The merge needs the third member.
@@ -21,7 +21,7 @@ proto::ReportUseRequest VolumeUse::BuildReport() {
 }
 
 proto::ReportUseRequest VolumeUse::BuildCloseReport() {
-  proto::ReportUseRequest request = identity_;
+  proto::ReportUseRequest request = BuildCommonFields();
   request.set_is_closed(true);
   const std::span<const AcknowledgedRecords> records = router_.GetAcknowledgedRecords();
   for (uint64_t chunk_index = 0; chunk_index < records.size(); ++chunk_index) {
@@ -31,6 +31,13 @@ proto::ReportUseRequest VolumeUse::BuildCloseReport() {
   for (const uint64_t index : writer_.ListUnansweredChunks())
     request.add_unanswered_chunk_indexes(index);
   request.set_has_unidentified_acknowledgments(!request.unanswered_chunk_indexes().empty());
+  return request;
+}
+
+proto::ReportUseRequest VolumeUse::BuildCommonFields() const {
+  proto::ReportUseRequest request = identity_;
+  // A reader can open before any disk has saved the forced recovery.
+  if (request.writer_epoch() == 0 && !has_read_) request.clear_recovery_writer_epoch();
   return request;
 }
 

@@ -14,18 +14,23 @@ class VolumeUse final : public UseReporter::Source {
       : router_(router), writer_(writer), identity_(std::move(identity)) {}
 
   void MarkOpenSucceeded() { identity_.set_has_fenced(true); }
+  void MarkReadSucceeded() { has_read_ = true; }
 
-  bool IsWriter() const override { return identity_.writer_epoch() != 0; }
+  bool IsWitness() const override {
+    return identity_.writer_epoch() != 0 || identity_.recovery_writer_epoch() != 0;
+  }
   WitnessRequests& GetWitnessRequests() override { return router_.GetWitnessRequests(); }
   proto::ReportUseRequest BuildReport() override;
   proto::ReportUseRequest BuildCloseReport() override;
 
  private:
+  proto::ReportUseRequest BuildCommonFields() const;
   proto::WitnessReport& AddWitnessReport(proto::ReportUseRequest& request, uint64_t chunk_index);
 
   Router& router_;
   VolumeWriter& writer_;
   proto::ReportUseRequest identity_;
+  bool has_read_ = false;
 };
 
 }  // namespace cleat

@@ -78,7 +78,9 @@ void AddMissingReplicas(ClusterState& state, const RestoreVerifier& verifier,
   if (state.IsRevived(*state.FindVolume(chunk.record.chunk.volume))) return;
   if (const VolumeId id = chunk.record.chunk.volume; verifier.LacksReportedRecovery(id)) {
     return status.add_reasons(fmt::format(
-        "a writer has used volume {0} after a forced recovery of which no reported replica knows; "
+        "a reader or a writer has used volume {0} after a forced recovery, or the administrator "
+        "has "
+        "recorded one, of which no reported replica knows; "
         "start every chunkserver that joined after the backup, and if that does not help, see "
         "`cleat volume force-recover {0}`",
         state.FindVolume(id)->record.name()));

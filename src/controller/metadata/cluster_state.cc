@@ -138,6 +138,24 @@ bool ClusterState::IsVolumeDeleted(VolumeId id) const {
          !IsVolumeUnknown(id);
 }
 
+void ClusterState::AddReportedRecoveryEpoch(VolumeId id, WriterEpoch epoch) {
+  const VolumeState* volume = FindVolume(id);
+  if (epoch <= GetRecoveryEpoch(id) || epoch >= cluster.record.restore_version() ||
+      (volume == nullptr ? !IsVolumeUnknown(id) : volume->HasVerifiedChunk())) {
+    return;
+  }
+  reported_recovery_epochs[id] = epoch;
+  NoteSummaryChange(SummaryChange::kUrgent);
+}
+
+WriterEpoch ClusterState::GetRecoveryEpoch(VolumeId id) const {
+  const VolumeState* volume = FindVolume(id);
+  const WriterEpoch stored =
+      volume == nullptr ? 0 : volume->record.reported_recovery_writer_epoch();
+  const auto reported = reported_recovery_epochs.find(id);
+  return reported == reported_recovery_epochs.end() ? stored : std::max(stored, reported->second);
+}
+
 uint64_t ClusterState::GetReportedSize(VolumeId id) {
   const auto entry = reported_sizes.find(id);
   if (entry == reported_sizes.end()) return 0;
@@ -203,6 +221,8 @@ VolumeState& ClusterState::ApplyVolume(proto::VolumeRecord record, Revision revi
   if (record.size_bytes() != volume.record.size_bytes()) {
     NoteSummaryChange(volume.revision == 0 ? SummaryChange::kRoutine : SummaryChange::kUrgent);
   }
+  if (record.reported_recovery_writer_epoch() != volume.record.reported_recovery_writer_epoch())
+    NoteSummaryChange(SummaryChange::kUrgent);
   if (record.has_changed_limits() &&
       (volume.revision == 0 || DecodeLimits(record) != DecodeLimits(volume.record))) {
     volume.limits_version = record.version();

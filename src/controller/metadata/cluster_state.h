@@ -53,6 +53,7 @@ class ClusterState {
   absl::btree_map<VolumeId, uint64_t> reported_stored_sizes;  // Without sizes only announced.
   absl::btree_map<VolumeId, IdSet> reported_lost_snapshot_ids;
   IdSet reported_deletions;
+  absl::btree_map<VolumeId, WriterEpoch> reported_recovery_epochs;  // Also from readers.
   // Of the snapshots from before the restore that a controller's summary has.
   absl::btree_map<VolumeId, SnapshotIdentities> reported_snapshot_identities;
   // One entry for each forced recovery in progress, which its sources must save (X9).
@@ -87,6 +88,11 @@ class ClusterState {
   // Returns the size that a restored volume had before the restore, or zero if it is unknown or the
   // volume has had chunks created since.
   uint64_t GetReportedSize(VolumeId id);
+  // F4. Notes that a forced recovery before the restore had fenced the volume's writers below
+  // `epoch`. Ignores that once a chunk of the volume is verified.
+  void AddReportedRecoveryEpoch(VolumeId id, WriterEpoch epoch);
+  // Returns the initial writer epoch that some chunk of the volume must have, or zero.
+  WriterEpoch GetRecoveryEpoch(VolumeId id) const;
   SnapshotIdentities GetReportedSnapshotIdentities(VolumeId id) const {
     const auto entry = reported_snapshot_identities.find(id);
     return entry == reported_snapshot_identities.end() ? SnapshotIdentities() : entry->second;

@@ -89,6 +89,7 @@ std::string ConvertValue(std::string_view key, std::string value, uint64_t resto
   if (!key.starts_with(kVolumeKeyPrefix)) return value;
   proto::VolumeRecord volume;
   CLEAT_CHECK(volume.ParseFromString(value));
+  if (!volume.has_backup_writer_epoch()) volume.set_backup_writer_epoch(volume.writer_epoch());
   AddCheckedWriterEpochs(volume, restore_version);
   volume.mutable_checked_epochs()->clear_size_bytes();
   SetRecoveredChunkCount(volume, GetChunkCount(volume.size_bytes()));

@@ -467,8 +467,14 @@ std::string EncodeRecoverySummary(ClusterState& state) {
   CLEAT_CHECK(summary.ParseFromString(EncodeSummary(state)));
   summary.set_next_volume_id(1);
   auto& volumes = *summary.mutable_volumes();
-  const auto removed = std::ranges::remove_if(
-      volumes, [](const proto::VolumeSize& volume) { return volume.lost_snapshot_ids().empty(); });
+  // The command ends before any writer opens the volume.
+  for (proto::VolumeSize& volume : volumes) {
+    const ChunkState* chunk = state.FindChunk({{volume.volume_id()}, 0});
+    if (chunk == nullptr || !chunk->IsStored()) continue;
+    volume.set_recovery_writer_epoch(
+        std::max(volume.recovery_writer_epoch(), chunk->record.initial_writer_epoch));
+  }
+  const auto removed = std::ranges::remove_if(volumes, std::not_fn(ShowsForcedRecovery));
   volumes.erase(removed.begin(), removed.end());
   return summary.SerializeAsString();
 }

@@ -105,6 +105,7 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
   state.reported_deletions.AddSet(ListDeletedVolumes(summary));
   state.reported_ended_announcement_ids.AddSet(IdSet(summary.ended_announcement_ids()));
   for (const proto::VolumeSize& volume : summary.volumes()) {
+    state.AddReportedRecoveryEpoch({volume.volume_id()}, volume.recovery_writer_epoch());
     const IdSet ids(volume.lost_snapshot_ids());
     if (ids != IdSet()) state.reported_lost_snapshot_ids[{volume.volume_id()}].AddSet(ids);
     for (int index = 0;
@@ -431,9 +432,9 @@ RestoreVerifier::Verdict RestoreVerifier::CheckRecord(const ChunkRecord& record)
 // F4. A chunk that has served since a forced recovery has saved its initial writer epoch.
 bool RestoreVerifier::LacksReportedRecovery(VolumeId id) const {
   const VolumeState& volume = *context_.state.FindVolume(id);
+  const WriterEpoch epoch = context_.state.GetRecoveryEpoch(id);
   return std::ranges::all_of(volume.chunks, [&](const ChunkState& chunk) {
-    return GetLatestRecord(chunk).initial_writer_epoch <
-           volume.record.reported_recovery_writer_epoch();
+    return GetLatestRecord(chunk).initial_writer_epoch < epoch;
   });
 }
 

@@ -49,8 +49,8 @@ class RestoreVerifier {
   Status CheckSizeIsKnown(const VolumeState& volume);
   // Whether the chunk is unverified although every node has reported, as it has too few replicas.
   bool LacksReplicas(const ChunkState& chunk);
-  // Whether a writer has seen a forced recovery of the volume that no known record shows. Its
-  // chunks then count as lacking replicas.
+  // Whether a client or a summary has a forced recovery of the volume that no known record shows.
+  // Its chunks then count as lacking replicas.
   bool LacksReportedRecovery(VolumeId id) const;
   // Returns the last chunk that waited for that reason, or null once it is verified or deleted.
   const ChunkState* GetChunkLackingReplicas() const {

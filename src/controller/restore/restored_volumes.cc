@@ -192,6 +192,7 @@ Task<> RestoredVolumes::RecoverVolume(VolumeId id) {
   while (state.FindVolumeByName(name) != nullptr) name += '_';
   spdlog::warn("volume {} was created after the backup; it is now named {}", id, name);
   record.set_name(name);
+  record.set_backup_writer_epoch(0);
   AddCheckedWriterEpochs(record, state.cluster.record.restore_version());
   proto::ClusterRecord cluster = state.cluster.record;
   IdSet unknown_ids(cluster.unknown_volume_ids());

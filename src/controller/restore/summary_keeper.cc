@@ -44,7 +44,7 @@ proto::SummaryList SummaryKeeper::ListReducedSummaries() const {
     *reduced.mutable_node_names() = summary.node_names();
     reduced.set_forced_recovery_version(summary.forced_recovery_version());
     for (const proto::VolumeSize& volume : summary.volumes()) {
-      if (!volume.lost_snapshot_ids().empty()) *reduced.add_volumes() = volume;
+      if (ShowsForcedRecovery(volume)) *reduced.add_volumes() = volume;
     }
     list.add_summaries(reduced.SerializeAsString());
   };
@@ -76,6 +76,7 @@ Task<> SummaryKeeper::SetCurrentSummary(Clock& clock, const MetadataCache& cache
     volume.set_volume_id(record.volume_id());
     volume.set_size_bytes(record.size_bytes());
     *volume.mutable_lost_snapshot_ids() = record.lost_snapshot_ids();
+    volume.set_recovery_writer_epoch(record.reported_recovery_writer_epoch());
     AddLatestSnapshots(record, volume_count, volume);
     volumes.set_version(std::max(volumes.version(), record.version()));
   }

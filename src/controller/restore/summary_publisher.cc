@@ -146,6 +146,7 @@ std::string EncodeSummary(ClusterState& state, bool has_positions) {
     if (stored_bytes < size_bytes) volume.set_stored_size_bytes(stored_bytes);
     volume.set_is_from_before_restore(state.GetReportedSize(id) == size_bytes);
     *volume.mutable_lost_snapshot_ids() = ListLostSnapshots(state, id).Encode();
+    volume.set_recovery_writer_epoch(state.GetRecoveryEpoch(id));
     AddAnnouncements(state, id, volume);
     if (const VolumeState* stored = state.FindVolume(id); stored != nullptr && has_positions)
       AddLatestSnapshots(stored->record, sizes.size(), volume);

@@ -17,6 +17,10 @@ std::string EncodeSummary(ClusterState& state, bool has_positions = true);
 void AddLatestSnapshots(const proto::VolumeRecord& volume, size_t volume_count,
                         proto::VolumeSize& entry);
 
+inline bool ShowsForcedRecovery(const proto::VolumeSize& volume) {
+  return !volume.lost_snapshot_ids().empty() || volume.recovery_writer_epoch() != 0;
+}
+
 // Returns `summary` with only the IDs of the deleted volumes, and what identifies its history.
 proto::ClusterSummary ExtractDeletions(const proto::ClusterSummary& summary);
 

@@ -102,7 +102,12 @@ Task<Status> StoreCompletedOpen(LeaderContext& context, proto::VolumeRecord reco
   CLEAT_CO_ASSIGN_OR_RETURN(const bool has_changed, CompleteOpen(record, request.user().handle_id(),
                                                                  request.checked_writer_epoch()));
   if (!has_changed) co_return Status();
-  CLEAT_CO_RETURN_IF_ERROR(FindWritableVolume(context, request.name()));
+  CLEAT_CO_ASSIGN_OR_RETURN(const VolumeState* volume, FindWritableVolume(context, request.name()));
+  const WriterEpoch recovery_epoch = volume->chunks.front().record.initial_writer_epoch;
+  if (recovery_epoch < FindOpenWriter(record, request.user().handle_id())->writer_epoch()) {
+    record.set_reported_recovery_writer_epoch(
+        std::max(record.reported_recovery_writer_epoch(), recovery_epoch));
+  }
   co_await context.writer.WriteVolume(std::move(record));
   co_return Status();
 }
@@ -235,6 +240,8 @@ Status ReportUse(LeaderContext& context, proto::ReportUseRequest& request,
   const VolumeId id{request.volume_id()};
   CLEAT_RETURN_IF_ERROR(CheckVolumeAccess(peer, id));
   CLEAT_RETURN_IF_ERROR(ValidateWitnessReports(request));
+  if (request.writer_epoch() == 0)
+    context.state.AddReportedRecoveryEpoch(id, request.recovery_writer_epoch());
   if (request.is_closed()) {
     context.volume_users.Remove(id, request.user().handle_id());
   } else {

@@ -461,13 +461,15 @@ Task<Result<proto::VolumeSummary>> LimitVolume(LeaderContext& context,
 Task<Status> CheckNoUnlistedWriter(LeaderContext& context, std::string name, std::string remedy) {
   const VolumeState* volume = context.state.FindVolumeByName(name);
   const uint64_t restore_version = context.state.cluster.record.restore_version();
-  if (volume == nullptr || volume->GetId().value >= restore_version ||
+  if (volume == nullptr || !volume->record.has_backup_writer_epoch() ||
       volume->record.closed_writer_epoch() > restore_version) {
     co_return Status();
   }
-  const WriterEpoch closed_epoch = volume->record.closed_writer_epoch();
+  // Release 0.3.0 has stored no closed_writer_epoch.
+  const WriterEpoch known_epoch =
+      std::max(volume->record.closed_writer_epoch(), volume->record.backup_writer_epoch());
   const Result<WriterEpoch> fenced_epoch = co_await QueryWriterEpoch(context, {volume->GetId(), 0});
-  if (fenced_epoch.ok() && *fenced_epoch <= closed_epoch) co_return Status();
+  if (fenced_epoch.ok() && *fenced_epoch <= known_epoch) co_return Status();
   co_return Status(StatusCode::kConflict,
                    "volume {} may be in use by a writer that the restored metadata lacks. It may "
                    "be paused or cut off; if it has ended, {}",

@@ -1,0 +1,123 @@
+// Evidence of a forced recovery that a restore finds on no replica (K1230, K1233), and of the
+// writers in a backup of release 0.3.0 (K1234).
+
+#include <gmock/gmock.h>
+
+#include "controller/metadata/metadata_keys.h"
+#include "unit/control/restore_fixture.h"
+
+namespace cleat {
+namespace {
+
+// After the backup, a forced recovery has replaced node0 and node1, and "new" was written.
+class RecoveryEvidenceTest : public RestoreTest {
+ protected:
+  void ForkHistoryAfterBackup() {
+    StartWithVolume(3, 3);
+    backup_ = BackUp();
+    for (const size_t index : {0, 1}) nodes_[index].machine->LosePower();
+    for (const size_t index : {0, 1}) {
+      StartNode(AddNode(nodes_[index].name + "-next", nodes_[index].rack));
+      simulation_.RunFor(5s);
+      RemoveNode(nodes_[index].name);
+    }
+    simulation_.RunFor(15s);
+    survivor_disk_ = nodes_[2].machine->GetDrive().TakeSnapshot();
+    proto::ForceRecoveryRequest request;
+    request.set_name("v");
+    request.set_volume_id(volume_->GetId().value);
+    request.add_chunk_indexes(0);
+    recovery_summary_ = Call(kForceRecovery, request)->cluster_summary();
+    OpenWriter();
+    ASSERT_TRUE(WriteToEachChunk("new").ok());
+    ASSERT_TRUE(WaitUntilHealthy());
+    volume_.reset();
+    simulation_.RunFor(3s);
+  }
+
+  // The survivor is rolled back, and the new members are lost.
+  void RestoreOldMembers() {
+    for (const size_t index : {2, 3, 4}) nodes_[index].machine->LosePower();
+    nodes_[2].ReplaceDisk(survivor_disk_);
+    LoseEtcd();
+    for (const size_t index : {3, 4}) backup_.add_node_names(nodes_[index].name);
+    ASSERT_TRUE(Restore(backup_).ok());
+    for (const size_t index : {0, 1, 2}) StartNode(nodes_[index]);
+    for (const size_t index : {3, 4}) RemoveNode(nodes_[index].name);
+    simulation_.RunFor(30s);
+  }
+
+  void ExpectEarlierHistoryNeedsConsent() {
+    ASSERT_THAT(GetStatusText(), testing::HasSubstr("of which no reported replica knows"));
+    ASSERT_EQ(DescribeFirstChunk().primary(), "");
+    ASSERT_EQ(ForceRecovery().chunks_size(), 1);
+    OpenWriter();
+    EXPECT_TRUE(EachChunkContains("old"));
+  }
+
+  std::unique_ptr<Volume> OpenReader() {
+    return *simulation_.RunUntilDone(client_->OpenVolume("v", AccessMode::kReader));
+  }
+
+  proto::RestoreRequest backup_;
+  DriveSnapshot survivor_disk_;
+  std::string recovery_summary_;
+};
+
+TEST_F(RecoveryEvidenceTest, RecordOfTheAdministratorStopsTheEarlierHistory) {
+  ForkHistoryAfterBackup();
+  backup_.add_recovery_summaries(recovery_summary_);
+  RestoreOldMembers();
+  ExpectEarlierHistoryNeedsConsent();
+}
+
+TEST_F(RecoveryEvidenceTest, SummaryOfAControllerStopsTheEarlierHistory) {
+  has_controller_disks_ = true;
+  ForkHistoryAfterBackup();
+  RestoreOldMembers();
+  ExpectEarlierHistoryNeedsConsent();
+}
+
+TEST_F(RecoveryEvidenceTest, ReaderStopsTheEarlierHistoryAlsoAfterItsEnd) {
+  ForkHistoryAfterBackup();
+  auto reader = OpenReader();
+  ASSERT_EQ(simulation_.RunUntilDone(reader->Read({0, 3}))->view(), "new");
+  RestoreOldMembers();
+  reader.reset();
+  GetLeader().machine->LosePower();
+  simulation_.RunFor(30s);
+  ExpectEarlierHistoryNeedsConsent();
+}
+
+TEST_F(RecoveryEvidenceTest, ReaderWithoutAReadStopsNothing) {
+  ForkHistoryAfterBackup();
+  const auto reader = OpenReader();
+  RestoreOldMembers();
+  EXPECT_NE(DescribeFirstChunk().primary(), "") << GetStatusText();
+}
+
+TEST_F(RestoreTest, WriterThatClosedUnderAnEarlierReleaseBlocksNoDeletion) {
+  StartWithVolume(3, 3);
+  volume_.reset();
+  simulation_.RunFor(1s);
+  proto::RestoreRequest backup = BackUp();
+  for (proto::MetadataEntry& entry : *backup.mutable_entries()) {
+    if (!entry.key().starts_with(kVolumeKeyPrefix)) continue;
+    proto::VolumeRecord record;
+    ASSERT_TRUE(record.ParseFromString(entry.value()));
+    record.clear_closed_writer_epoch();
+    entry.set_value(record.SerializeAsString());
+  }
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+  simulation_.RunFor(30s);
+  proto::DeleteVolumeRequest deletion;
+  deletion.set_name("v");
+  deletion.set_request_token(1);
+  const Status status = Call(kDeleteVolume, deletion).status();
+  EXPECT_TRUE(status.ok()) << status.message();
+}
+
+}  // namespace
+}  // namespace cleat
