@@ -1,4 +1,4 @@
-# K1206: restores beside damaged disks stop in the simulator (open)
+# K1206: restores beside damaged disks stop in the simulator (traced)
 
 **Found by** a run of the simulator with more damage than its default seeds have (model-run):
 
@@ -8,10 +8,10 @@ cleat-simulator --seeds 1500 --faults restore_stale_metadata,corrupt_drive,corru
 
 **How it shows.** 7 of those seeds fail on `1752702a`, and 17 on `c318a2ad`. None has a loss or a wrong answer.
 
-| Seeds | What happens |
-| --- | --- |
-| 1273 | A member's block is damaged just before the restore. The other two release each epoch at once, and the damaged one after a second, with "the image is damaged". That repeats until the timeout |
-| 400 | A restored chunk has fewer than two known replicas, and its forced recovery is refused for lack of three racks. The simulated operator may be at fault |
-| 368, 875, 937, 1198, 1425 | A node's own disk is refused. That may be K1113 |
+| Seeds | What happens | Cause |
+| --- | --- | --- |
+| 1273 | The chunk changes its primary without end | [K922](k922-record-damaged-after-witnessed-start.md), which has the row. A primary with a damaged record had started alone, with the writer as its witness. The restore unassigns the chunk, so that process forgets that the epoch never served |
+| 368, 875, 937, 1198, 1425 | A node's own disk is refused | The disk, or a copy of its files, is from after the backup, and its identity file is damaged. See the second fix of [K1113](k1113-own-disk-refused.md) |
+| 400 | A forced recovery is refused for lack of three racks | No member had created its replica of a new chunk, and the node of the third rack keeps its damaged store until that chunk is verified. Emptying that directory ends the wait. The refusal now says so, but the simulated operator does not do it |
 
-**Not traced or attempted.** A lead for seed 1273: the first merge after a restore needs every reply, so it cannot leave the damaged member out, as in [K922](k922-record-damaged-after-witnessed-start.md).
+**A wrong guess.** For seed 1273, the count of unserved epochs seemed to saturate across the restore's jump of the epochs. It is lost before that.

@@ -74,9 +74,9 @@ Letting the leader await the controllers instead was rejected: one that is lost 
 | A large summary | See [K1110](k1110-large-summary-ignored.md) |
 
 A writer reports every 3 s, and no chunk is verified for one lease, so it is heard in time if it reaches the leader. It can delay only its own volume.
-Readers are not used. One can open before the recovered chunk has served, when no disk need have saved the recovery, so it would stop a restore that loses nothing. A client that holds a deleted volume open is no witness of the deletion either.
+[K1230 and K1233](k1230-k1233-ignored-recovery-evidence.md) add the summaries and the readers to that rule. A client that holds a deleted volume open is no witness of the deletion either.
 
-**What remains.** Take two histories. In one, all machines stop just after the backup. In the other, a recovery follows; then every disk that saw it is rolled back, or is stopped and not listed, every controller loses its state directory with etcd, every client that saw it has ended, and the
+**What remains.** Take two histories. In one, all machines stop just after the backup. In the other, a recovery follows; then every disk that saw it is rolled back, or is stopped and not listed, every controller loses its state directory with etcd, every client that opened after it has ended, and the
 restore runs with another configuration file. The backup, the request, the controllers and every running disk have the same bytes in both. The first must serve, so the second does too. The same holds for a deletion.
 It also holds if the operator gives up such a disk as lost: let the same disk be lost in the first history, where it has no replica of the chunk, so that the chunk must still serve.
 Members that start later [retain](k53-late-replicas-deleted.md) their replicas, and the status warns. A backup after the recovery, which the runbook now asks for, ends the exposure.
