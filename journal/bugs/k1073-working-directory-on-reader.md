@@ -14,6 +14,7 @@ Debian's Linux 6.1 and 6.12 both refuse to load it, with `__x64_sys_getcwd() is 
 | Rejected, not built | Why |
 | --- | --- |
 | Refusing `getcwd` on every reader, through a hook on the system call | PostgreSQL and every shell need it |
+| Changing the result with `bpf_probe_write_user` at the call's exit, so that glibc uses its lookups | Lockdown forbids that helper, and other C libraries would get an error or a false path for every directory of a reader |
 | Dropping the name when the reader next reads the journal | That shortens the wrong answer to about 1 s, but not on a paused or cut-off mount. The notification also needs the parent's lock, which [refused calls hold](k942-refused-rename.md) |
 
 **Test.** `test_reader_returns_former_working_directory`, an expected failure.

@@ -55,7 +55,8 @@ An independent check (model-run) showed that the argument below does not hold fo
 
 ## Left
 
-The server receives the same bytes, from the same peer, with the same credential or none, and at the same times, in both histories of each row. NBD has no field that could tell them apart, and the second of each is ordinary use.
+The server receives the same bytes, from the same peer, with the same credential or none, and at the same times, in both histories of each row. The second of each is ordinary use.
+A generation number in the export's name would tell them apart, but only for clients that are changed to give one. That new interface was not built.
 
 | Must be refused | Must succeed |
 | --- | --- |

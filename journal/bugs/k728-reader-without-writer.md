@@ -12,6 +12,7 @@ A snapshot and a clone without a writer count as writing through even with a zer
 **Left.** An import of a snapshot with a zero looks like a volume whose writer has died while writing behind. An open with `O_RDWR` fails there with `EROFS` after 5 s, and other calls work (K897, `test_reader_of_import_opens_file_for_writing`).
 Both volumes have the same bytes and a writer epoch above zero, so only the controller could tell them apart.
 Its record has `closed_writer_epoch`. If the routes carried that, a reader could count a volume whose latest writer has closed as writing through. That was not built: it changes the controller, the client and F3 for an error that one writing mount of the import ends.
+By reading, that epoch alone would also be unsafe: a mount whose last sync times out closes with unanswered writes that have returned to their callers. A reader would miss them until they arrive, where it now gives `EROFS`.
 
 **Cost.** A writer of 0.2.0 that was open before the controllers' upgrade is not detected.
 
