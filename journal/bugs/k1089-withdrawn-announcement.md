@@ -28,3 +28,4 @@ A restore drops an announcement that any summary shows as ended. It adopts a con
 
 **What no fix can decide.** Let no remaining disk have saved a summary since the announcement, and let a replica have lost its record. A recovery that has completed, and one that was refused, then leave the same bytes.
 The restore deletes the snapshots, whose loss the operator has accepted, because after a completed recovery they would have wrong contents.
+`RestoreKeepsSnapshotsWithoutEvidenceOfTheRefusal` is expected to fail.

@@ -14,5 +14,6 @@ The plan lists the snapshots of the metadata and those that a surveyed replica d
 **Cost.** Up to 128 KiB in each of a controller's summaries, or 16 bytes for each volume beyond 8,192. The plan can list a snapshot that was deleted in the last second before the metadata was lost.
 
 **What is left.** Without such a summary, the metadata and the remaining drives are as if the snapshot had never been requested. Its contents went with the two disks, so only the line in the plan is at stake.
+The simulator still fails such seeds, as 4256, in which the controllers have no state directories and restart.
 
 **Tests.** `SnapshotTest.ForcedRecoveryListsALostSnapshotFromAfterTheBackup`, which was the expected failure, and `UnlistedSnapshotTest.PlanListsItFromAStateDirectory`. `PlanListsItWithoutStateDirectories` is expected to fail.

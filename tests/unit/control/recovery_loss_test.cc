@@ -287,6 +287,26 @@ TEST_P(WithdrawnAnnouncementTest, LostRecordDoesNotConfirmIt) {
   EXPECT_THAT(ReadSnapshots(), ElementsAre("mon"));
 }
 
+// K1089, which tests/simulation/open_bugs.txt runs as an expected failure. No node saves the
+// withdrawal, and the source loses its record.
+TEST_F(RecoveryLossTest, DISABLED_RestoreKeepsSnapshotsWithoutEvidenceOfTheRefusal) {
+  StartWithVolume(3, 3);
+  const auto [request, disks] = LoseDisksWithSnapshot("mon");
+  const proto::RestoreRequest backup = BackUp();
+  DropHeartbeatsAfterSummary();
+  ASSERT_FALSE(Call(kForceRecovery, request).ok());
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  simulation_.GetNetwork().SetFilter(nullptr);
+  for (const char* name : {"chunk-records", "chunk-records.copy"})
+    nodes_[0].machine->GetDrive().CorruptByte(name, 20);
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  for (const size_t index : {1, 2}) nodes_[index].ReplaceDisk(disks[index - 1]);
+  for (TestNode& node : nodes_) StartNode(node);
+  ASSERT_TRUE(WaitUntilHealthy());
+  EXPECT_THAT(ReadSnapshots(), ElementsAre("mon")) << "the restore deleted the snapshot";
+}
+
 enum class ReportOrder : uint8_t { kRecordsFirst, kAnnouncementFirst, kElectionBetween };
 
 class AnnouncedLossTest : public RecoveryLossTest,
