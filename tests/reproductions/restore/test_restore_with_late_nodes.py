@@ -122,7 +122,10 @@ def test_late_replica_deleted_after_members_replaced():
     wait_for_advice_to_start(cluster, new_names)
     for name in new_names:
         cluster.run("node", "remove", name)
-    abandon_lost_member(cluster)
+    # The restore knows of the forced recovery, so the earlier history needs another one.
+    assert poll_until(lambda: "of which no reported replica knows" in cluster.get_status_text()), (
+        cluster.get_status_text())
+    cluster.run("volume", "force-recover", "db", "--accept-data-loss")
     cluster.wait_until_healthy()
     cluster.try_start_nodes(new_names)
     assert poll_until(
