@@ -141,7 +141,8 @@ struct ConfirmMessage {
 
 // The trailer is the replica's records, as LogRun values. A floor is reported as the checkpoint
 // (P4). The payload, which earlier releases omit, is its LogTrust, SealFlags, EncodeForkRuns, an
-// empty run at `last_image_seq` if its log ends below that, and Replica::ListDispensableRecords.
+// empty run with Replica::GetImagePrefix unless its log includes that, and
+// Replica::ListDispensableRecords.
 struct SealResponse {
   Epoch started_epoch = 0;
   Seq checkpoint_seq = 0;
@@ -161,14 +162,14 @@ struct BeginCopyRequest {
   ReplicaId requester_id;
 };
 
-// The payload is the encoded request table.
+// The payload is the encoded request table. The trailer may be Replica::GetSourceEpoch.
 struct BeginCopyResponse {
   Seq checkpoint_seq = 0;
 };
 
 // A payload that is not empty asks for the holes alone, after a checkpoint of the stable discards.
-// The trailer may be a CopyReceiverState, and then the receiver's `frozen_id` (Y3). Earlier
-// releases ignore both.
+// The trailer may be a CopyReceiverState, the receiver's `frozen_id` (Y3), and an epoch in which
+// `min_checkpoint_seq` was stable. Earlier releases ignore them.
 struct ReadImageRequest {
   ReplicaAddress address;
   ByteRange range;
@@ -262,7 +263,7 @@ inline constexpr Method<ReplicaAddress, SealResponse> kSeal{30, kChunkservers};
 inline constexpr Method<ReplicaAddress, Empty> kFetch{31, kChunkservers};
 inline constexpr Method<BeginCopyRequest, BeginCopyResponse> kBeginCopy{32, kChunkservers};
 // The response's trailer may have a DamageScope, the source's `allocated_bytes`,
-// ImageBlocks::cut and ImageBlocks::origins.
+// and the `cut`, `origins` and `stable_epoch` of the ImageBlocks.
 inline constexpr Method<ReadImageRequest, ImageHeader> kReadImage{33, kChunkservers};
 inline constexpr Method<RepairRequest, Empty> kRepair{34, kChunkservers};
 inline constexpr Method<DigestRequest, DigestResponse> kDigest{35, kChunkservers};

@@ -22,11 +22,6 @@ bool PrecedesCopyTarget(const SnapshotCut& cut, const ReplicaMetadata& metadata)
   return !cut.IsEmpty() && metadata.copy_target && cut.first_seq < metadata.copy_target->seq;
 }
 
-// Call when the replica takes state from a source of its sealed epoch. See ReplicaState.
-void RaiseStableEpoch(ReplicaMetadata& metadata) {
-  if (metadata.started_epoch < metadata.sealed_epoch) metadata.stable_epoch = metadata.sealed_epoch;
-}
-
 }  // namespace
 
 ByteRange GetTableRepairRange(uint64_t offset) { return GetTableSpan(offset); }
@@ -106,8 +101,9 @@ Task<Result<ImageBlocks>> BlockTransfer::ExportImage(ByteRange range,
                    exported.damage.GetRanges().front().offset);
 }
 
-Task<Status> BlockTransfer::BeginCopy(Checkpoint target) {
-  return owner_.Detach(SetCopyTarget(std::move(target)));
+Task<Status> BlockTransfer::BeginCopy(Checkpoint target, Epoch stable_epoch) {
+  return owner_.Detach(
+      SetCopyTarget(std::move(target), std::min(stable_epoch, metadata_.GetNext().sealed_epoch)));
 }
 
 void BlockTransfer::SetCopySourceBytes(uint64_t allocated_bytes) {
@@ -129,7 +125,20 @@ void BlockTransfer::UpdateCopyGrowth() {
   context_.copy_growth_bytes += growth_bytes - std::exchange(copy_growth_bytes_, growth_bytes);
 }
 
-Task<Status> BlockTransfer::AbortCopy() { return owner_.Detach(SetCopyTarget(std::nullopt)); }
+Task<Status> BlockTransfer::AbortCopy() { return owner_.Detach(SetCopyTarget(std::nullopt, 0)); }
+
+Floor BlockTransfer::GetPendingPrefix() const {
+  Floor result;
+  for (const Floor prefix : pending_prefixes_) result = UnitePrefixes(result, prefix);
+  return result;
+}
+
+Task<Status> BlockTransfer::TrackPendingPrefix(Floor prefix, Task<Status> operation) {
+  const auto entry = pending_prefixes_.insert(pending_prefixes_.end(), prefix);
+  const Status status = co_await operation;
+  pending_prefixes_.erase(entry);
+  co_return status;
+}
 
 SnapshotTable BlockTransfer::BuildSnapshotTable() const {
   return checkpoints_.BuildSnapshotTable();
@@ -140,7 +149,7 @@ Task<Status> BlockTransfer::ApplyDeletions(const SnapshotTable& snapshots) {
   return metadata_.SaveNext(/*is_requested=*/false);
 }
 
-Task<Status> BlockTransfer::SetCopyTarget(std::optional<Checkpoint> target) {
+Task<Status> BlockTransfer::SetCopyTarget(std::optional<Checkpoint> target, Epoch stable_epoch) {
   ReplicaMetadata& next = metadata_.GetNext();
   const ReplicaImage::Lock lock = co_await image_.AcquireLock();
   CLEAT_CO_RETURN_IF_ERROR(metadata_.CheckUsable());
@@ -151,7 +160,7 @@ Task<Status> BlockTransfer::SetCopyTarget(std::optional<Checkpoint> target) {
   }
   // The copy may need the space of these layers.
   if (target) layers_.MarkDeletedLayers(target->request_table.GetSnapshots());
-  if (target) RaiseStableEpoch(next);
+  next.stable_epoch = std::max(next.stable_epoch, stable_epoch);
   next.layers.copy_cut = {};
   next.copy_target = std::move(target);
   next.copy_offset = 0;
@@ -159,11 +168,11 @@ Task<Status> BlockTransfer::SetCopyTarget(std::optional<Checkpoint> target) {
 }
 
 Task<Status> BlockTransfer::WriteImageBatch(std::vector<ImageBlocks> batch) {
-  return owner_.Detach(ImportImage(std::move(batch), ImportFilter::kAll));
+  return StartImport(std::move(batch), ImportFilter::kAll);
 }
 
 Task<Status> BlockTransfer::WriteIntactBlocks(std::vector<ImageBlocks> batch) {
-  return owner_.Detach(ImportImage(std::move(batch), ImportFilter::kIntact));
+  return StartImport(std::move(batch), ImportFilter::kIntact);
 }
 
 Task<Status> BlockTransfer::WriteMatchingBlocks(ImageBlocks blocks, SnapshotId id) {
@@ -172,7 +181,7 @@ Task<Status> BlockTransfer::WriteMatchingBlocks(ImageBlocks blocks, SnapshotId i
 }
 
 Task<Status> BlockTransfer::WriteHoles(ImageBlocks blocks) {
-  return owner_.Detach(ImportImage({std::move(blocks)}, ImportFilter::kHoles));
+  return StartImport({std::move(blocks)}, ImportFilter::kHoles);
 }
 
 Task<Status> BlockTransfer::RepairSnapshot(SnapshotId id, ImageBlocks blocks) {
@@ -192,7 +201,18 @@ Status BlockTransfer::CheckAge(const ImageBlocks& blocks) const {
           blocks.checkpoint_seq, min_seq};
 }
 
-Task<Status> BlockTransfer::ImportImage(std::vector<ImageBlocks> batch, ImportFilter filter) {
+Task<Status> BlockTransfer::StartImport(std::vector<ImageBlocks> batch, ImportFilter filter) {
+  Floor prefix;
+  for (const ImageBlocks& blocks : batch) {
+    prefix = UnitePrefixes(prefix, {blocks.valid_at, blocks.stable_epoch});
+  }
+  prefix.epoch = std::min(prefix.epoch, metadata_.GetNext().sealed_epoch);
+  return owner_.Detach(
+      TrackPendingPrefix(prefix, ImportImage(std::move(batch), filter, prefix.epoch)));
+}
+
+Task<Status> BlockTransfer::ImportImage(std::vector<ImageBlocks> batch, ImportFilter filter,
+                                        Epoch stable_epoch) {
   ReplicaMetadata& next = metadata_.GetNext();
   const bool omits_data = filter == ImportFilter::kHoles;
   const ReplicaImage::Lock lock = co_await image_.AcquireLock();
@@ -224,7 +244,9 @@ Task<Status> BlockTransfer::ImportImage(std::vector<ImageBlocks> batch, ImportFi
   CLEAT_CO_RETURN_IF_ERROR(co_await restorer_.RestoreDamagedRuns(
       runs, filter == ImportFilter::kAll ? std::optional(scope) : std::nullopt));
   if (filter == ImportFilter::kIntact && runs.empty()) co_return Status();
-  if (next.copy_target || valid_at > next.image_valid_at) RaiseStableEpoch(next);
+  if (next.copy_target || valid_at > next.image_valid_at) {
+    next.stable_epoch = std::max(next.stable_epoch, stable_epoch);
+  }
   next.image_valid_at = std::max(next.image_valid_at, valid_at);
   for (LayerList& layers = next.layers; const ImageBlocks& blocks : batch) {
     if (PrecedesCopyTarget(blocks.cut, next) &&
@@ -285,7 +307,11 @@ Task<Status> BlockTransfer::WriteRuns(const std::vector<ImportedRun>& runs, bool
   co_return image_.FinishUpdate(update, status, replaced.GetRanges());
 }
 
-Task<Status> BlockTransfer::FinishCopy() { return owner_.Detach(InstallCopyTarget()); }
+Task<Status> BlockTransfer::FinishCopy() {
+  const ReplicaMetadata& next = metadata_.GetNext();
+  const Floor prefix{next.layers.copy_cut.GetCutSeq(), next.stable_epoch};
+  return owner_.Detach(TrackPendingPrefix(prefix, InstallCopyTarget()));
+}
 
 Task<Status> BlockTransfer::InstallCopyTarget() {
   ReplicaMetadata& next = metadata_.GetNext();
@@ -302,7 +328,6 @@ Task<Status> BlockTransfer::InstallCopyTarget() {
   }
   auto table_file = co_await checkpoints_.StoreRequestTable(*next.copy_target);
   next.copy_offset = 0;
-  next.stable_epoch = next.sealed_epoch;
   co_return co_await checkpoints_.InstallCheckpoint(*std::exchange(next.copy_target, {}),
                                                     std::move(table_file),
                                                     /*is_requested=*/true);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <list>
 #include <optional>
 #include <vector>
 
@@ -43,7 +44,8 @@ class BlockTransfer {
   uint64_t CountUnverifiedExports() const { return unverified_export_count_; }
   // Durably begins a copy towards `target`, replacing any other. Own checkpoints are suspended
   // until it ends. Fails with kConflict if the checkpoint has reached `target.seq`.
-  Task<Status> BeginCopy(Checkpoint target);
+  // That seq was stable in `stable_epoch`.
+  Task<Status> BeginCopy(Checkpoint target, Epoch stable_epoch = kUnknownEpoch);
   // Until the copy ends, overflow files leave room for the image to grow to the size of its source.
   void SetCopySourceBytes(uint64_t allocated_bytes);
   // Durably raises `image_valid_at` to `blocks.valid_at`, and then overwrites the image.
@@ -78,6 +80,9 @@ class BlockTransfer {
   Task<Status> ApplyDeletions(const SnapshotTable& snapshots);
   // Ends the copy, if any, without installing its target. `image_valid_at` stays.
   Task<Status> AbortCopy();
+  // Returns what the operations in progress may add to the `last_image_seq` and the `stable_epoch`
+  // of the ReplicaState. A seal does not wait for them.
+  Floor GetPendingPrefix() const;
 
   // ---- Only for the store
 
@@ -92,11 +97,14 @@ class BlockTransfer {
                                         SnapshotId frozen_id);
   // Fails with kConflict if `blocks` is too old to be written.
   Status CheckAge(const ImageBlocks& blocks) const;
-  Task<Status> SetCopyTarget(std::optional<Checkpoint> target);
-  Task<Status> ImportImage(std::vector<ImageBlocks> batch, ImportFilter filter);
+  Task<Status> SetCopyTarget(std::optional<Checkpoint> target, Epoch stable_epoch);
+  Task<Status> ImportImage(std::vector<ImageBlocks> batch, ImportFilter filter, Epoch stable_epoch);
   Task<Status> ImportMatchingBlocks(ImageBlocks blocks);
   Task<Status> WriteRuns(const std::vector<ImportedRun>& runs, bool omits_data, UpdateMode mode);
   Task<Status> InstallCopyTarget();
+  // Includes `prefix` in GetPendingPrefix until `operation` has ended.
+  Task<Status> TrackPendingPrefix(Floor prefix, Task<Status> operation);
+  Task<Status> StartImport(std::vector<ImageBlocks> batch, ImportFilter filter);
 
   ReplicaContext& context_;
   ReplicaOwner& owner_;
@@ -107,6 +115,7 @@ class BlockTransfer {
   CheckpointWriter& checkpoints_;
   LayerWriter& layers_;
   DamagedRunRestorer& restorer_;
+  std::list<Floor> pending_prefixes_;
   uint64_t copy_source_bytes_ = 0;
   uint64_t copy_growth_bytes_ = 0;
   uint64_t unverified_export_count_ = 0;

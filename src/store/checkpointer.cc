@@ -50,8 +50,9 @@ void Checkpointer::UpdateSchedule() {
   context_.scheduler.Update(*this);
 }
 
-void Checkpointer::SetStableSeq(Seq seq) {
-  writer_.SetStableEpoch(metadata_.GetNext().sealed_epoch);
+void Checkpointer::SetStableSeq(Seq seq, Epoch epoch) {
+  writer_.SetStableEpoch(
+      std::max(writer_.GetStableEpoch(), std::min(epoch, metadata_.GetNext().sealed_epoch)));
   records_.SetStableSeq(seq);
   UpdateSchedule();
   spiller_.ScheduleSpill();
@@ -116,6 +117,8 @@ Task<Result<Checkpoint>> Checkpointer::WaitForCheckpoint(Seq last_seq) {
 Task<Status> Checkpointer::RunCheckpoint(uint64_t max_charge, bool is_retry) {
   const ReplicaImage::Lock lock = co_await image_.AcquireLock();
   if (!metadata_.CheckUsable().ok() || GetCheckpointNeed() < Need::kEventual) co_return Status();
+  // The frozen cut may become durable before the checkpoint.
+  if (IsAtCut()) metadata_.GetNext().stable_epoch = GetStablePrefix().epoch;
   const Status status =
       co_await writer_.WriteCheckpoint(GetCheckpointLimit(), max_charge, is_retry);
   if (status.ok() || !metadata_.CheckUsable().ok()) co_return Status();

@@ -20,7 +20,8 @@ class Checkpointer final : private CheckpointSource {
 
   // Records through `seq` are final (C1). It never lowers the value, which is not durable. Start
   // lowers it to the gap-free prefix: the new log may give the seq values above to other records.
-  void SetStableSeq(Seq seq);
+  // They were stable in `epoch`.
+  void SetStableSeq(Seq seq, Epoch epoch = kUnknownEpoch);
   Seq GetStableSeq() const;
   // Returns the highest seq that checkpoints have applied or may apply. It became stable in the
   // returned epoch or an earlier one.

@@ -5,6 +5,7 @@
 #include "base/buffer.h"
 #include "base/byte_range.h"
 #include "base/ids.h"
+#include "replication/floor.h"
 #include "store/image_origins.h"
 #include "store/snapshot_cut.h"
 
@@ -25,8 +26,9 @@ struct ImageBlocks {
   Seq valid_at = 0;        // and none after this one.
   Buffer encoded;          // Opaque outside the store. Validated when it is written.
   DamageScope damage_scope = DamageScope::kOutdatedOrHole;
-  SnapshotCut cut;       // Y3. Empty unless they are the blocks of a frozen layer.
-  ImageOrigins origins;  // V6. The receiver adds them to its own.
+  SnapshotCut cut;                     // Y3. Empty unless they are the blocks of a frozen layer.
+  ImageOrigins origins;                // V6. The receiver adds them to its own.
+  Epoch stable_epoch = kUnknownEpoch;  // `valid_at` and `cut` were stable in it.
 };
 
 // What a copy does at a damaged block.

@@ -33,8 +33,8 @@ struct ReplicaState : DamageState {
   Epoch sealed_epoch = 0;
   Epoch started_epoch = 0;
   Seq checkpoint_seq = 0;  // The image and its request table cover all records through this seq.
-  // `checkpoint_seq` became stable in this epoch or an earlier one. Unless `started_epoch` is
-  // higher, so did `last_image_seq` and the `last_seq` of `copy`.
+  // `checkpoint_seq`, `last_image_seq` and the `last_seq` of `copy` became stable in this epoch or
+  // an earlier one. It has served, unless it replaces a kUnknownEpoch.
   Epoch stable_epoch = 0;
   Seq image_valid_at = 0;  // The image may hold bytes of records through this seq (C4).
   Floor floor;             // Zero, or above `checkpoint_seq`.

@@ -8,13 +8,12 @@ directory=$(dirname "$0")
 max_seed_count=5000
 
 # Usage: find_caused_failure MAX_FAILURE_COUNT [FLAG...]
-# Prints a failure whose seed passes without $mutation. K1204's violation does not count, because
-# any change of a seed's execution can cause it.
+# Prints a failure whose seed passes without $mutation.
 find_caused_failure() {
   max_failure_count=$1
   shift
   "$simulator" "$@" --mutation "$mutation" --seeds $max_seed_count \
-    --max-failures "$max_failure_count" --tolerate 'store_retired_damaged_replica' |
+    --max-failures "$max_failure_count" |
     sed -n 's/^seed //p' | {
     while read -r failure; do
       if "$simulator" "$@" --first-seed "${failure%%:*}" --seeds 1 > /dev/null; then

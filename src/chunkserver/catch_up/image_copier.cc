@@ -56,8 +56,10 @@ Task<Status> ImageCopier::BeginCopy(SyncSource source) {
   if (CLEAT_MUTATION("copy_without_request_table")) {
     requests = RequestTable(requests->GetWriterEpoch());
   }
+  std::string_view trailer = response.trailer.view();
+  const Epoch stable_epoch = ConsumeStruct<Epoch>(trailer).value_or(kUnknownEpoch);
   CLEAT_CO_RETURN_IF_ERROR(co_await replica_.ChangeImage([&](BlockTransfer& transfer) {
-    return transfer.BeginCopy({response.body.checkpoint_seq, *std::move(requests)});
+    return transfer.BeginCopy({response.body.checkpoint_seq, *std::move(requests)}, stable_epoch);
   }));
   is_blocked_by_damage_ = false;
   session_.RecordStep();
@@ -180,7 +182,9 @@ Task<Result<ImagePrefetcher::Step>> ImageCopier::ReadBlocks(SyncSource source,
   const CopyReceiverState state{replica_.GetState().image_valid_at, IsBlockedByDamage()};
   Result<Packet<ImageHeader>> response = co_await session_.CallSource(
       source, kReadImage,
-      {.body = request, .trailer = EncodeReceiverState(state, replica_.GetState().frozen_id)});
+      {.body = request,
+       .trailer = EncodeReceiverState(state, replica_.GetState().frozen_id,
+                                      replica_.GetState().stable_epoch)});
   CLEAT_CO_RETURN_IF_ERROR(response);
   context.metrics.copied_bytes += response->payload.size();
   replica_.GetCopyRounds().AddBytes(response->payload.size());

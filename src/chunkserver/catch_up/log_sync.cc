@@ -2,6 +2,7 @@
 
 #include "base/test_hooks.h"
 #include "base/tuning.h"
+#include "chunkserver/catch_up/peer_service.h"
 #include "chunkserver/catch_up/record_fetcher.h"
 
 namespace cleat {
@@ -31,7 +32,9 @@ Task<Status> LogSync::StartEpoch(MergedLog log, StartOptions options) {
   is_starting_ = true;
   // The seal also waits for the appends of any cancelled attempt.
   CLEAT_CO_RETURN_IF_ERROR(co_await replica_.Seal(session_.GetEpoch()));
-  if (!stored.GetState().IsPartial()) CLEAT_CO_RETURN_IF_ERROR(co_await WaitForImageChanges());
+  if (!stored.GetState().IsPartial() || !log.forks.empty()) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await WaitForImageChanges());
+  }
   if (replica_.HasDivergedCopy(log)) {
     CLEAT_COVER("copy_of_other_history_aborted");
     CLEAT_CO_RETURN_IF_ERROR(co_await copier_.AbortCopy());
@@ -207,16 +210,18 @@ Task<> LogSync::CopyUntilComplete() {
 
 Task<Status> LogSync::CopyTowardsFloor() {
   CLEAT_CO_RETURN_IF_ERROR(co_await WaitForImageChanges());
-  const Seq floor_seq = replica_.GetState().floor.seq;
-  if (floor_seq == 0) co_return Status();
+  const Floor floor = replica_.GetState().floor;
+  if (floor.seq == 0) co_return Status();
   if (!replica_.GetState().copy) {
     // A source may not know that the floor is stable. This request makes it checkpoint that far.
     for (const SyncSource& source : session_.ListSources()) {
-      const auto response = co_await session_.CallSource(source, kReadImage,
-                                                         {{.address = session_.GetAddress(source),
-                                                           .range = {0, kBlockBytes},
-                                                           .min_checkpoint_seq = floor_seq,
-                                                           .changed_after = UINT64_MAX}});
+      const auto response = co_await session_.CallSource(
+          source, kReadImage,
+          {.body = {.address = session_.GetAddress(source),
+                    .range = {0, kBlockBytes},
+                    .min_checkpoint_seq = floor.seq,
+                    .changed_after = UINT64_MAX},
+           .trailer = EncodeReceiverState({}, /*frozen_id=*/0, floor.epoch)});
       if (response.ok()) break;
     }
   }

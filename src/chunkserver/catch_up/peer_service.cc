@@ -94,9 +94,10 @@ Response<SealResponse> ServeSeal(Replica& replica, Packet<ReplicaAddress> reques
   std::string payload(ViewBytes(replica.GetLogTrust()));
   payload += ViewBytes(SealFlags{replica.GetState().IsPartial(), replica.HasStalledAsPrimary()});
   payload += ViewArrayBytes<LogRun>(EncodeForkRuns(log.forks));
-  if (const Seq seq = replica.GetState().last_image_seq;
-      seq > std::max(log.checkpoint_seq, replica.GetState().contiguous_seq)) {
-    payload += ViewBytes(LogRun{.first_seq = seq});
+  if (const Floor image = replica.GetImagePrefix();
+      image.seq > log.checkpoint_seq &&
+      (image.seq > replica.GetState().contiguous_seq || image.epoch > log.started_epoch)) {
+    payload += ViewBytes(LogRun{.first_seq = image.seq, .epoch = image.epoch});
   }
   payload += ViewArrayBytes<LogRun>(dispensable);
   if (CLEAT_MUTATION("floor_not_merged")) log.checkpoint_seq = replica.GetState().checkpoint_seq;
@@ -146,7 +147,8 @@ Response<BeginCopyResponse> ServeBeginCopy(Replica& replica, Seq target_seq) {
   CLEAT_CO_ASSIGN_OR_RETURN(const Checkpoint checkpoint,
                             co_await replica.GetCheckpointer().CheckpointThrough(target_seq));
   co_return Packet<BeginCopyResponse>{{checkpoint.seq},
-                                      Buffer::CopyFrom(checkpoint.request_table.Encode())};
+                                      Buffer::CopyFrom(checkpoint.request_table.Encode()),
+                                      Buffer::CopyFrom(ViewBytes(replica.GetSourceEpoch()))};
 }
 
 Response<ImageHeader> ServeReadImage(Replica& replica, Packet<ReadImageRequest> request) {
@@ -160,15 +162,16 @@ Response<ImageHeader> ServeReadImage(Replica& replica, Packet<ReadImageRequest> 
       request.body.includes_damage != 0 ? DamagePolicy::kMark : DamagePolicy::kFail;
   co_return co_await ServeReadImageWithPolicy(replica, request.body,
                                               omits_data ? DamagePolicy::kOmitData : policy,
-                                              DecodeFrozenId(request));
+                                              DecodeFrozenId(request), DecodeStableEpoch(request));
 }
 
 Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageRequest request,
-                                               DamagePolicy policy, SnapshotId frozen_id) {
+                                               DamagePolicy policy, SnapshotId frozen_id,
+                                               Epoch stable_epoch) {
   CLEAT_CO_RETURN_IF_ERROR(CheckBlockRange(request.range));
   if (replica.GetState().checkpoint_seq < request.min_checkpoint_seq) {
     // A source always holds the latest log, so a seq that is stable anywhere is stable here.
-    replica.RaiseStableSeq(request.min_checkpoint_seq);
+    replica.RaiseStableSeq(request.min_checkpoint_seq, stable_epoch);
     // A copy that an earlier epoch left open suspends checkpoints (P5).
     const ReplicaState& state = replica.GetState();
     if (state.copy && !state.IsPartial() && !replica.IsFollowing(request.address.epoch) &&
@@ -199,6 +202,7 @@ Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageReques
   trailer += ViewBytes(replica.GetState().allocated_bytes);
   trailer += ViewBytes(blocks.cut);
   trailer += ViewBytes(blocks.origins);
+  trailer += ViewBytes(replica.GetSourceEpoch());
   if (policy == DamagePolicy::kOmitData)
     trailer += replica.GetStored().GetBlockTransfer().BuildSnapshotTable().Encode();
   co_return Packet<ImageHeader>{{blocks.range, blocks.checkpoint_seq, blocks.valid_at, crc},
@@ -294,6 +298,7 @@ Result<ImageBlocks> DecodeImage(const ImageHeader& header, Buffer payload,
   if (ConsumeStruct<DamageScope>(trailer) && ConsumeStruct<uint64_t>(trailer)) {
     blocks.cut = ConsumeStruct<SnapshotCut>(trailer).value_or(SnapshotCut());
     blocks.origins = ImageOrigins::FromBits(ConsumeStruct<uint64_t>(trailer).value_or(0));
+    blocks.stable_epoch = ConsumeStruct<Epoch>(trailer).value_or(kUnknownEpoch);
   }
   return blocks;
 }
@@ -303,19 +308,29 @@ std::string_view RemoveOrigins(std::string_view trailer) {
 }
 
 std::optional<SnapshotTable> DecodeSourceSnapshots(const Packet<ImageHeader>& response) {
-  constexpr size_t kOffset = kOriginsOffset + sizeof(ImageOrigins);
+  constexpr size_t kOffset = kOriginsOffset + sizeof(ImageOrigins) + sizeof(Epoch);
   if (response.trailer.size() <= kOffset) return std::nullopt;
   return SnapshotTable::Decode(response.trailer.view().substr(kOffset));
 }
 
-Buffer EncodeReceiverState(const CopyReceiverState& state, SnapshotId frozen_id) {
-  return Buffer::CopyFrom(std::string(ViewBytes(state)).append(ViewBytes(frozen_id)));
+Buffer EncodeReceiverState(const CopyReceiverState& state, SnapshotId frozen_id,
+                           Epoch stable_epoch) {
+  return Buffer::CopyFrom(
+      std::string(ViewBytes(state)).append(ViewBytes(frozen_id)).append(ViewBytes(stable_epoch)));
 }
 
 SnapshotId DecodeFrozenId(const Packet<ReadImageRequest>& request) {
   std::string_view trailer = request.trailer.view();
   if (!ConsumeStruct<CopyReceiverState>(trailer)) return 0;
   return ConsumeStruct<SnapshotId>(trailer).value_or(0);
+}
+
+Epoch DecodeStableEpoch(const Packet<ReadImageRequest>& request) {
+  std::string_view trailer = request.trailer.view();
+  if (!ConsumeStruct<CopyReceiverState>(trailer) || !ConsumeStruct<SnapshotId>(trailer)) {
+    return kUnknownEpoch;
+  }
+  return ConsumeStruct<Epoch>(trailer).value_or(kUnknownEpoch);
 }
 
 }  // namespace cleat

@@ -19,7 +19,8 @@ Result<Packet<Empty>> EncodeLostRecord(const Replica& replica,
                                        const Packet<ReplicaAddress>& request);
 Response<ImageHeader> ServeReadImage(Replica& replica, Packet<ReadImageRequest> request);
 Response<ImageHeader> ServeReadImageWithPolicy(Replica& replica, ReadImageRequest request,
-                                               DamagePolicy policy, SnapshotId frozen_id);
+                                               DamagePolicy policy, SnapshotId frozen_id,
+                                               Epoch stable_epoch);
 Response<Empty> ServeRepair(Replica& replica, Packet<RepairRequest> request);
 Response<DigestResponse> ServeDigest(Replica& replica, Packet<DigestRequest> request);
 Response<Empty> ServeMarkScrubbed(Replica& replica, Packet<MarkScrubbedRequest> request);
@@ -29,12 +30,14 @@ Response<Empty> ServeListDamage(Replica& replica, Packet<ListDamageRequest> requ
 Result<std::vector<Record>> DecodeRecords(const Packet<Empty>& response);
 Result<ImageBlocks> DecodeImage(const ImageHeader& header, Buffer payload,
                                 std::string_view trailer);
-// Returns the `trailer` of a kReadImage response without its ImageOrigins.
+// Returns the `trailer` of a kReadImage response without its ImageOrigins and what follows.
 std::string_view RemoveOrigins(std::string_view trailer);
 // For the response to a request for holes. A source of release 0.3.0 sends none.
 std::optional<SnapshotTable> DecodeSourceSnapshots(const Packet<ImageHeader>& response);
 // The trailer of a ReadImageRequest.
-Buffer EncodeReceiverState(const CopyReceiverState& state, SnapshotId frozen_id);
+Buffer EncodeReceiverState(const CopyReceiverState& state, SnapshotId frozen_id,
+                           Epoch stable_epoch = kUnknownEpoch);
 SnapshotId DecodeFrozenId(const Packet<ReadImageRequest>& request);
+Epoch DecodeStableEpoch(const Packet<ReadImageRequest>& request);
 
 }  // namespace cleat

@@ -255,7 +255,8 @@ void Primary::CheckpointDamage() {
   if (serving_) return serving_->GetDamageRepairer().CheckpointDamage();
   // No follower can fetch a damaged record, whereas a copy can skip its blocks.
   if (log_ && AllowsFloors() && group_.HasMissingVoter(context_.Now())) {
-    replica_.RaiseStableSeq(FindFloor().seq);
+    const Floor floor = FindFloor();
+    replica_.RaiseStableSeq(floor.seq, floor.epoch);
   }
   std::ignore = replica_.GetCheckpointer().CheckpointNow();
 }

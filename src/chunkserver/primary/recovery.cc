@@ -28,7 +28,7 @@ struct SealReply {
   SealFlags flags;
   LogRuns dispensable_records;        // See Replica::ListDispensableRecords.
   uint32_t unserved_epoch_count = 0;  // See Replica::CountUnservedEpochs.
-  Seq last_image_seq = 0;             // See ReplicaState. May be zero if `log` reaches it.
+  Floor image_prefix;  // See Replica::GetImagePrefix. May be zero if `log` includes it.
 };
 
 struct SealRound {
@@ -37,13 +37,13 @@ struct SealRound {
   Status failure{};
 };
 
-// Removes the empty run that carries SealReply::last_image_seq from the front of `payload`.
-Seq ConsumeLastImageSeq(std::string_view& payload) {
+// Removes the empty run that carries SealReply::image_prefix from the front of `payload`.
+Floor ConsumeImagePrefix(std::string_view& payload) {
   std::string_view rest = payload;
   const std::optional<LogRun> run = ConsumeStruct<LogRun>(rest);
-  if (!run || run->last_seq != 0) return 0;
+  if (!run || run->last_seq != 0) return {};
   payload = rest;
-  return run->first_seq;
+  return {run->first_seq, run->epoch};
 }
 
 Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, SealRound& round) {
@@ -60,11 +60,11 @@ Task<> SealMember(ShardContext& context, ReplicaAddress address, Member member, 
       LogSummary log{response->body.started_epoch, response->body.checkpoint_seq, *std::move(runs),
                      response->body.stable_epoch};
       log.forks = ConsumeForkRuns(payload);
-      const Seq last_image_seq = ConsumeLastImageSeq(payload);
+      const Floor image_prefix = ConsumeImagePrefix(payload);
       round.replies.push_back({lanes, address.replica_id, std::move(log),
                                response->body.has_damaged_image != 0, member.support_expiry, trust,
                                flags, DecodeRuns(payload).value_or(LogRuns()),
-                               response->body.unserved_epoch_count, last_image_seq});
+                               response->body.unserved_epoch_count, image_prefix});
       break;
     }
     if (response.status().code() == StatusCode::kStaleEpoch) {
@@ -127,9 +127,20 @@ bool HasUnfetchableRecord(const MergedLog& log, const std::vector<SealReply>& re
 
 // M5. Only stable records reach an image, so only a rollback can remove them from a quorum's logs.
 bool HasImageBeyondLog(const MergedLog& log, const std::vector<SealReply>& replies) {
+  HistoryFork fork = MakeFork(log, ReplicaId());
+  // A checkpoint or a floor from after the merged epoch may differ from the records below it.
+  fork.checkpoint_seq = 0;
+  for (const SealReply& reply : replies) {
+    if (reply.log.started_epoch == log.merged_epoch && reply.log.stable_epoch <= log.merged_epoch) {
+      fork.checkpoint_seq = std::max(fork.checkpoint_seq, reply.log.checkpoint_seq);
+    }
+  }
+  const auto is_lost = [&](Floor stable) {
+    return stable.seq > fork.last_shared_seq || fork.Excludes(stable);
+  };
   return std::ranges::any_of(replies, [&](const SealReply& reply) {
-    return std::max(reply.log.checkpoint_seq, reply.last_image_seq) >
-           MakeFork(log, reply.replica_id).last_shared_seq;
+    return is_lost({reply.log.checkpoint_seq, reply.log.stable_epoch}) ||
+           is_lost(reply.image_prefix);
   });
 }
 
@@ -325,7 +336,7 @@ Task<Result<std::vector<SealReply>>> SealQuorum(Replica& replica, Epoch epoch, c
                                {replica.GetState().IsPartial()},
                                dispensable_records,
                                replica.CountUnservedEpochs(),
-                               replica.GetState().last_image_seq});
+                               replica.GetImagePrefix()});
     } else {
       calls.Add(SealMember(replica.GetContext(), {replica.GetChunk(), member.replica_id, epoch},
                            member, round));

@@ -158,6 +158,7 @@ Response<ImageHeader> Chunk::ReadImage(Packet<ReadImageRequest> packet) {
   std::string_view trailer = packet.trailer.view();
   const auto receiver = ConsumeStruct<CopyReceiverState>(trailer).value_or(CopyReceiverState());
   const SnapshotId frozen_id = DecodeFrozenId(packet);
+  const Epoch stable_epoch = DecodeStableEpoch(packet);
   Result<Packet<ImageHeader>> response = co_await ServeReadImage(replica_, std::move(packet));
   if (response.status().code() != StatusCode::kCorruptData) co_return response;
   if (const auto initial_scope = FindDamageScope(request.address.epoch)) {
@@ -166,8 +167,8 @@ Response<ImageHeader> Chunk::ReadImage(Packet<ReadImageRequest> packet) {
         receiver.image_valid_at <= replica_.GetState().contiguous_seq) {
       request.min_checkpoint_seq = std::max(request.min_checkpoint_seq, receiver.image_valid_at);
     }
-    auto marked =
-        co_await ServeReadImageWithPolicy(replica_, request, DamagePolicy::kMark, frozen_id);
+    auto marked = co_await ServeReadImageWithPolicy(replica_, request, DamagePolicy::kMark,
+                                                    frozen_id, stable_epoch);
     // It may have found more damage, which no repair has tried yet.
     if (auto scope = FindDamageScope(request.address.epoch); marked.ok() && scope) {
       // A block that differs from the expected checksum may be newer, and the last good copy.

@@ -30,11 +30,10 @@ Floor RefineEpoch(Floor stable, Floor complete_prefix) {
   return {stable.seq, std::min(stable.epoch, complete_prefix.epoch)};
 }
 
-// Whether `seq`, which is the image's or the open copy's, is from a record that `fork` has lost.
-// Their epoch is only an upper bound, so the lower limit of HistoryFork::Excludes does not apply.
-bool IsBeyondFork(const ReplicaState& state, Seq seq, const HistoryFork& fork) {
-  return std::max(state.stable_epoch, state.started_epoch) < fork.epoch &&
-         seq > fork.last_shared_seq;
+// Whether `copied`, which is the image's or the open copy's, may have a record that `fork` has
+// lost.
+bool IsBeyondFork(const ReplicaState& state, Floor copied, const HistoryFork& fork) {
+  return state.started_epoch < fork.epoch && fork.Excludes(copied);
 }
 
 }  // namespace
@@ -113,6 +112,20 @@ LogSummary Replica::SummarizeLog() const {
           .forks = GetRecordLog().GetForks()};
 }
 
+Floor Replica::GetImagePrefix() const {
+  return UnitePrefixes({GetState().last_image_seq, GetState().stable_epoch},
+                       stored_->GetBlockTransfer().GetPendingPrefix());
+}
+
+Epoch Replica::GetSourceEpoch() const {
+  Floor stable = UnitePrefixes(GetCheckpointer().GetStablePrefix(), GetImagePrefix());
+  stable.epoch = std::max(stable.epoch, served_epoch_);
+  // Combined forks also exclude records of their own log.
+  const bool is_excluded = std::ranges::any_of(
+      GetRecordLog().GetForks(), [&](const HistoryFork& fork) { return fork.Excludes(stable); });
+  return is_excluded ? GetState().started_epoch : stable.epoch;
+}
+
 Status Replica::CheckHistory(const MergedLog& log) {
   // The complete prefix also covers the blocks that a repair has copied.
   const std::array prefixes = {
@@ -121,14 +134,10 @@ Status Replica::CheckHistory(const MergedLog& log) {
   for (const HistoryFork& fork : log.forks) {
     const auto prefix =
         std::ranges::find_if(prefixes, [&](Floor stable) { return fork.Excludes(stable); });
-    const ReplicaState& state = GetState();
     const bool has_diverged =
-        prefix != prefixes.end() || IsBeyondFork(state, state.last_image_seq, fork);
+        prefix != prefixes.end() || IsBeyondFork(GetState(), GetImagePrefix(), fork);
     if (fork.replica_id != GetId() || !has_diverged) continue;
-    const Floor stable =
-        prefix != prefixes.end()
-            ? *prefix
-            : Floor{state.last_image_seq, std::max(state.stable_epoch, state.started_epoch)};
+    const Floor stable = prefix != prefixes.end() ? *prefix : GetImagePrefix();
     CLEAT_COVER("replica_of_other_history_refused_start");
     return {StatusCode::kStaleEpoch,
             "seq {} was stable in epoch {}, but the merge of epoch {} lacks some of those records "
@@ -147,7 +156,7 @@ Status Replica::CheckHistory(const MergedLog& log) {
 bool Replica::HasDivergedCopy(const MergedLog& log) const {
   const ReplicaState& state = GetState();
   return state.copy && std::ranges::any_of(log.forks, [&](const HistoryFork& fork) {
-           return IsBeyondFork(state, state.copy->last_seq, fork);
+           return IsBeyondFork(state, {state.copy->last_seq, state.stable_epoch}, fork);
          });
 }
 
@@ -210,8 +219,8 @@ void Replica::SetCheckpointLimits(CheckpointLimits limits) {
   RaiseStableSeq(limits.stable_seq);
 }
 
-void Replica::RaiseStableSeq(Seq seq) {
-  if (seq > GetStableSeq()) stored_->GetCheckpointer().SetStableSeq(seq);
+void Replica::RaiseStableSeq(Seq seq, Epoch epoch) {
+  if (seq > GetStableSeq()) stored_->GetCheckpointer().SetStableSeq(seq, epoch);
 }
 
 Task<Status> Replica::ChangeImage(Callback<Task<Status>(BlockTransfer&)> operation) {

@@ -40,6 +40,10 @@ class Replica {
   Task<Status> Seal(Epoch epoch);
   // A floor counts as the checkpoint (P4).
   LogSummary SummarizeLog() const;
+  // The `last_image_seq` and the `stable_epoch` of the state, with the image changes in progress.
+  Floor GetImagePrefix() const;
+  // Returns an epoch in which all that the replica may send as the source of a copy was stable.
+  Epoch GetSourceEpoch() const;
   // M5. Call before anything of `log` is stored. Fails with kStaleEpoch if the image has records
   // that `log` excludes, or may get them.
   Status CheckHistory(const MergedLog& log);
@@ -53,7 +57,7 @@ class Replica {
 
   // Only for limits that come from the log which this replica holds (C1).
   void SetCheckpointLimits(CheckpointLimits limits);
-  void RaiseStableSeq(Seq seq);
+  void RaiseStableSeq(Seq seq, Epoch epoch = kUnknownEpoch);
   Seq GetStableSeq() const { return stored_->GetCheckpointer().GetStableSeq(); }
 
   // The longest prefix that two members are known to hold without a floor (P1).

@@ -185,7 +185,11 @@ std::optional<Descriptor> DecodeMetadata(std::string_view bytes) {
   const std::optional<Epoch> stable_epoch =
       (header->flags & kHasStableEpoch) != 0 ? ConsumeStruct<Epoch>(bytes) : header->sealed_epoch;
   if (!stable_epoch) return std::nullopt;
-  metadata.stable_epoch = *stable_epoch;
+  // Release 0.3.0 raised it only at the end of a copy.
+  const bool has_unknown_epoch =
+      (header->flags & kTracksImageOrigins) == 0 &&
+      std::max(header->copy_target_seq, header->image_valid_at) > header->checkpoint_seq;
+  metadata.stable_epoch = has_unknown_epoch ? header->sealed_epoch : *stable_epoch;
   if ((header->flags & kHasFloorFields) != 0) {
     const auto fields = ConsumeStruct<FloorFields>(bytes);
     if (!fields || !IsValidSeq(fields->floor.seq)) return std::nullopt;

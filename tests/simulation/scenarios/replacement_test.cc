@@ -43,7 +43,7 @@ class ReplacementTest : public ScenarioTest {
 
 // K1204. The learner copies a checkpoint in an epoch that no backup starts. The next merge relies
 // on the writer, and has the same records above a lower checkpoint.
-TEST_F(ReplacementTest, DISABLED_LearnerKeepsItsCopyFromAnEpochThatNeverServed) {
+TEST_F(ReplacementTest, LearnerKeepsItsCopyFromAnEpochThatNeverServed) {
   StartCluster({.chunkserver_count = 4, .rack_count = 4}, /*cell_count=*/4);
   RecordedClient& writer = OpenClient(AccessMode::kWriter);
   const std::vector<Node*> members = FindMembers();

@@ -10,6 +10,7 @@
 #include "simulation/harness/message_decoding.h"
 #include "simulation/harness/snapshot_workload.h"
 #include "simulation/scenarios/scenario_test.h"
+#include "store/image/block_table.h"
 
 namespace cleat {
 namespace {
@@ -479,7 +480,7 @@ class CopiedCutTest : public ScenarioTest {
  protected:
   static constexpr size_t kCellCount = 64;  // Twice the size of a log.
 
-  enum class CopyStage : uint8_t { kWithinPass, kAfterPass };
+  enum class CopyStage : uint8_t { kWithinPass, kWithinFreeze, kAfterPass };
 
   void SetUp() override {
     StartCluster({}, kCellCount, 256 * kKiB);
@@ -490,9 +491,11 @@ class CopiedCutTest : public ScenarioTest {
     current = FindBackups()[0];
     lagging = FindBackups()[1];
     simulation.RunFor(2s);
-    lagging->machine.LosePower();
+    InterruptLaggingMember();
     WriteAllCells();
   }
+
+  virtual void InterruptLaggingMember() { lagging->machine.LosePower(); }
 
   // `lagging` then copies before its start, and so is told no complete prefix (P1).
   void StartEpochWithoutLaggingMember() {
@@ -516,6 +519,16 @@ class CopiedCutTest : public ScenarioTest {
            (from.machine == primary->GetName() || from.machine == current->GetName());
   }
 
+  // Holds the first step of freezing the image of `lagging`.
+  void HoldLayerSummary() {
+    lagging->machine.GetDrive().SetFilter([this](const DiskOperation& operation) {
+      const bool is_held = operation.type == DiskOperationType::kWrite &&
+                           operation.range.offset == GetSummaryOffset(0);
+      is_copy_blocked |= is_held;
+      return is_held;
+    });
+  }
+
   // Starts `lagging`, and blocks its copy at `stage`.
   void CopyUntil(CopyStage stage) {
     cluster->SetMessageFilter(
@@ -530,6 +543,7 @@ class CopiedCutTest : public ScenarioTest {
           }
           return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
         });
+    if (stage == CopyStage::kWithinFreeze) HoldLayerSummary();
     cluster->StartNode(*lagging);
     ASSERT_TRUE(cluster->RunUntil([this] { return is_copy_blocked; }, 5s));
     simulation.RunFor(100ms);
@@ -599,6 +613,27 @@ TEST_F(CopiedCutTest, MergeWaitsForTheSourceOfAFrozenCut) {
   CheckSnapshotOnAllReplicas();
 }
 
+// The seal reply precedes the end of the freeze.
+TEST_F(CopiedCutTest, MergeWaitsForTheSourceOfAnUnfinishedFreeze) {
+  InterruptCopyOfCut(CopyStage::kWithinFreeze);
+  bool has_replied = false;
+  cluster->SetMessageFilter([&](const NetworkPort&, const NetworkPort&, const Message& sent) {
+    has_replied |= MatchResponse(sent, kSeal).has_value();
+    return MatchMessage(sent, kMarkSnapshots) ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  RestartRolledBack(*current);
+  auto write = writer->Write({0, 1});
+  ASSERT_TRUE(cluster->RunUntil([&] { return has_replied; }, 3s));
+  simulation.RunFor(10ms);
+  lagging->machine.GetDrive().SetFilter(nullptr);
+  lagging->machine.GetDrive().ReleaseHeldOperations();
+  simulation.RunFor(5s);
+  cluster->StartNode(*primary);
+  ASSERT_TRUE(IsOk(cluster->RunTask(std::move(write))));
+  cluster->SetMessageFilter(nullptr);
+  CheckSnapshotOnAllReplicas();
+}
+
 TEST_F(CopiedCutTest, FrozenCutDelaysNoMergeWithoutARollback) {
   InterruptCopyOfCut(CopyStage::kAfterPass);
   cluster->StartNode(*current);
@@ -631,6 +666,83 @@ TEST_F(CopiedCutTest, CopyAfterTheForkResumesAfterARestart) {
   CheckContents();
   cluster->SetMessageFilter(nullptr);
   EXPECT_EQ(begin_count, 0);
+}
+
+// K1093. The copied cut has the seq of a write that its epoch has voided. A rollback to before the
+// start of that epoch restores the write.
+class CopiedCutOfLaterEpochTest : public CopiedCutTest {
+ protected:
+  // Its process keeps running, so the next merge needs no witness.
+  void InterruptLaggingMember() override {
+    cluster->SetMessageFilter(
+        [this](const NetworkPort& from, const NetworkPort& to, const Message& sent) {
+          return IsDropped(from, to, sent) ? FilterAction::kDrop : FilterAction::kDeliver;
+        });
+  }
+
+  bool IsDropped(const NetworkPort& from, const NetworkPort& to, const Message& sent) {
+    if (const auto request = MatchMessage(sent, kReadImage)) {
+      if (!first_frozen_id) first_frozen_id = DecodeFrozenId(*request);
+      is_copy_blocked |= copy_stage == CopyStage::kWithinPass
+                             ? request->body.range.offset > 0
+                             : DecodeFrozenId(*request) > *first_frozen_id;
+      return is_copy_blocked;
+    }
+    if (is_lagging && to.machine == lagging->GetName() &&
+        (MatchMessage(sent, kAppend) || MatchMessage(sent, kProbe) || MatchMessage(sent, kStart))) {
+      return true;
+    }
+    if (!is_old_primary_hidden) return false;
+    // M3. Nobody learns its log position, and it takes no part in the merge.
+    if (from.machine == current->GetName()) {
+      return GetEnvelope(sent).method_id == kPingMethodId || to.machine.starts_with("controller") ||
+             MatchMessage(sent, kAppend) || MatchResponse(sent, kSeal) ||
+             MatchResponse(sent, kFetch) || MatchMessage(sent, kProbe);
+    }
+    return (to.machine != current->GetName() && MatchMessage(sent, kWrite)) ||
+           MatchResponse(sent, kMarkSnapshots);
+  }
+
+  void CopyCutAndRollBackSource(CopyStage stage) {
+    copy_stage = stage;
+    simulation.RunFor(2s);
+    std::swap(primary, current);
+    is_old_primary_hidden = true;
+    auto write = writer->Write({0, 1});
+    simulation.RunFor(10ms);
+    disks.emplace(current, current->machine.GetDrive().TakeSnapshot());
+    simulation.RunFor(3s);
+    ASSERT_EQ(&FindPrimary(), primary);
+    creation = snapshots->CreateSnapshot();
+    simulation.RunFor(100ms);
+    is_lagging = false;
+    ASSERT_TRUE(cluster->RunUntil([this] { return is_copy_blocked; }, 5s));
+    simulation.RunFor(100ms);
+    for (Node* node : {primary, current}) node->machine.LosePower();
+    cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& sent) {
+      return MatchMessage(sent, kMarkSnapshots) ? FilterAction::kDrop : FilterAction::kDeliver;
+    });
+    RestartRolledBack(*current);
+    simulation.RunFor(5s);
+    cluster->StartNode(*primary);
+    ASSERT_TRUE(IsOk(cluster->RunTask(std::move(write))));
+    cluster->SetMessageFilter(nullptr);
+  }
+
+  CopyStage copy_stage = CopyStage::kAfterPass;
+  std::optional<SnapshotId> first_frozen_id;
+  bool is_lagging = true;
+  bool is_old_primary_hidden = false;
+};
+
+TEST_F(CopiedCutOfLaterEpochTest, MemberKeepsNoOpenCopy) {
+  CopyCutAndRollBackSource(CopyStage::kWithinPass);
+  CheckSnapshotOnAllReplicas();
+}
+
+TEST_F(CopiedCutOfLaterEpochTest, MemberKeepsNoFrozenCut) {
+  CopyCutAndRollBackSource(CopyStage::kAfterPass);
+  CheckSnapshotOnAllReplicas();
 }
 
 }  // namespace
