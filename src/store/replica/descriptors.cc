@@ -166,6 +166,14 @@ bool HasSequentialImageId(const ReplicaMetadata& metadata) {
                               &LayerOrigin::image_id));
 }
 
+// Whether the replica has an open copy, or a block or a frozen cut that its checkpoint lacks.
+bool HasStateAboveCheckpoint(const ReplicaMetadata& metadata) {
+  const Seq seq = metadata.checkpoint.seq;
+  return metadata.copy_target || metadata.image_valid_at > seq ||
+         std::ranges::any_of(metadata.layers.frozen,
+                             [seq](const Layer& layer) { return layer.cut.GetCutSeq() > seq; });
+}
+
 std::optional<Descriptor> DecodeMetadata(std::string_view bytes) {
   const auto header = ConsumeStruct<MetadataHeader>(bytes);
   if (!header || !IsValidSeq(header->checkpoint_seq)) return std::nullopt;
@@ -185,11 +193,7 @@ std::optional<Descriptor> DecodeMetadata(std::string_view bytes) {
   const std::optional<Epoch> stable_epoch =
       (header->flags & kHasStableEpoch) != 0 ? ConsumeStruct<Epoch>(bytes) : header->sealed_epoch;
   if (!stable_epoch) return std::nullopt;
-  // Release 0.3.0 raised it only at the end of a copy.
-  const bool has_unknown_epoch =
-      (header->flags & kTracksImageOrigins) == 0 &&
-      std::max(header->copy_target_seq, header->image_valid_at) > header->checkpoint_seq;
-  metadata.stable_epoch = has_unknown_epoch ? header->sealed_epoch : *stable_epoch;
+  metadata.stable_epoch = *stable_epoch;
   if ((header->flags & kHasFloorFields) != 0) {
     const auto fields = ConsumeStruct<FloorFields>(bytes);
     if (!fields || !IsValidSeq(fields->floor.seq)) return std::nullopt;
@@ -240,6 +244,10 @@ std::optional<Descriptor> DecodeMetadata(std::string_view bytes) {
     table = DecodeRequestTable(bytes.substr(header->request_table_bytes), header->flags);
     if (!table) return std::nullopt;
     metadata.copy_target = {header->copy_target_seq, *std::move(table)};
+  }
+  // Release 0.3.0 raised `stable_epoch` only at the end of a copy.
+  if ((header->flags & kTracksImageOrigins) == 0 && HasStateAboveCheckpoint(metadata)) {
+    metadata.stable_epoch = metadata.sealed_epoch;
   }
   return metadata;
 }
