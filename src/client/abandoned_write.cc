@@ -10,7 +10,7 @@ UnansweredWrite AbandonedWrite::RepeatWrite() {
     router_.StartCallDespiteFailure(*this, request_.chunk.index, {payload_.size()});
   }
   ResendCall();
-  return {request_.request_id, request_.range};
+  return {request_.request_id, request_.range, issue_snapshot_id_};
 }
 
 Status AbandonedWrite::SendAttempt(Rpc& rpc, const std::shared_ptr<Channel>& channel) {

@@ -11,11 +11,12 @@ namespace cleat {
 class AbandonedWrite final : public PrimaryCall {
  public:
   AbandonedWrite(Router& router, const WriteRequest& request, Buffer payload,
-                 DependencyList depends_on)
+                 DependencyList depends_on, SnapshotId issue_snapshot_id)
       : router_(router),
         request_(request),
         payload_(std::move(payload)),
-        depends_on_(std::move(depends_on)) {}
+        depends_on_(std::move(depends_on)),
+        issue_snapshot_id_(issue_snapshot_id) {}
 
   // Sends it at once, and again until a primary answers.
   UnansweredWrite RepeatWrite();
@@ -31,6 +32,7 @@ class AbandonedWrite final : public PrimaryCall {
   WriteRequest request_;
   Buffer payload_;
   DependencyList depends_on_;
+  SnapshotId issue_snapshot_id_;  // See UnansweredWrite.
   bool is_started_ = false;
   bool is_acknowledged_ = false;
 };

@@ -31,7 +31,7 @@ std::vector<UnansweredWrite> ChunkWriter::RepeatUnansweredWrites() {
   std::vector<UnansweredWrite> writes;
   for (const std::unique_ptr<Entry>& entry : entries_) {
     if (!entry || !entry->MayBeCommitted()) continue;
-    writes.push_back({entry->wire_id, entry->write.range});
+    writes.push_back({entry->wire_id, entry->write.range, entry->issue_snapshot_id});
     if (entry->IsActive() && !entry->omits_payload) {
       entry->ResendCall();
       continue;
@@ -51,7 +51,7 @@ std::list<AbandonedWrite> ChunkWriter::ListAbandonedWrites() const {
   for (const std::unique_ptr<Entry>& entry : entries_) {
     if (!entry || !entry->MayBeCommitted()) continue;
     writes.emplace_back(router_, entry->MakeRequest(), entry->write.payload,
-                        entry->ListDependencies());
+                        entry->ListDependencies(), entry->issue_snapshot_id);
   }
   return writes;
 }

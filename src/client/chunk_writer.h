@@ -109,6 +109,7 @@ class ChunkWriter {
     // exceeds `write.request_id` if a later request was added first.
     RequestId wire_id = 0;
     RequestId first_completed_below = 0;  // No attempt has had a lower `completed_below`.
+    SnapshotId issue_snapshot_id = owner.router_.GetSnapshotId();  // See UnansweredWrite.
     State state = State::kUnreleased;
     bool may_use_reserve = false;
     bool has_repetition = false;         // A Repetition has sent it.

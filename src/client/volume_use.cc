@@ -13,9 +13,13 @@ proto::ReportUseRequest VolumeUse::BuildReport() {
     proto::WitnessReport& report = AddWitnessReport(request, chunk_index);
     report.set_epoch(epoch);
     report.set_writer_epoch(identity_.writer_epoch());
-    const std::vector<UnansweredWrite> writes = writer_.RepeatUnansweredWrites(chunk_index);
     report.set_sends_unanswered_writes(true);
-    report.set_unanswered_writes(std::string(ViewArrayBytes<UnansweredWrite>(writes)));
+    report.set_snapshot_id(router_.GetSnapshotId());
+    for (const UnansweredWrite& write : writer_.RepeatUnansweredWrites(chunk_index)) {
+      report.mutable_unanswered_writes()->append(
+          ViewBytes(UnansweredRequest{write.request_id, write.range}));
+      report.add_issue_snapshot_ids(write.issue_snapshot_id);
+    }
   }
   return request;
 }

@@ -23,20 +23,37 @@ class RecordCollector final : public Sequencer::Host {
 }  // namespace
 
 LogExtension SequenceRepeatedWrites(std::span<const RepeatedWrite> writes, Epoch epoch,
-                                    Seq last_seq, RequestTable requests) {
+                                    Seq last_seq, RequestTable requests,
+                                    SnapshotId gap_snapshot_id) {
   LogExtension extension;
+  const SnapshotTable merged_snapshots = requests.GetSnapshots();
   RecordCollector collector(extension.records);
   ByteBudget waiting_budget(0);
   Sequencer sequencer(collector, waiting_budget, epoch, last_seq, std::move(requests));
+  sequencer.DisableCutLimit();  // The description may be lost together with the write.
+  size_t cut_count = 0;
   for (const RepeatedWrite& write : writes) {
-    const RequestId id = write.record.header.request_id;
-    sequencer.Submit(
-        {write.record, write.depends_on, [&extension, id](const Result<Acknowledgment>& result) {
-           const Status& status = result.status();
-           if (status.code() == StatusCode::kFenced || ParseStaleSnapshotError(status)) {
-             extension.refusals.emplace_back(id, status);
-           }
-         }});
+    Record record = write.record;
+    const RequestId id = record.header.request_id;
+    const SnapshotId min_id = std::min(write.min_snapshot_id, record.header.snapshot_id);
+    const SnapshotId max_id = std::max(write.max_snapshot_id, record.header.snapshot_id);
+    const SnapshotId latest_id = sequencer.GetCommittedSnapshots().GetLatestId();
+    // X5 still refuses it if the writer does not know `latest_id`.
+    record.header.snapshot_id = std::clamp(latest_id, min_id, max_id);
+    if (!sequencer.IsRequestComplete(record.header.writer_epoch, id)) {
+      cut_count += min_id > latest_id ? 1 : 0;
+      extension.needs_third_member |=
+          cut_count > kMaxRepeatedCuts ||
+          merged_snapshots.HasLiveSnapshot(std::max(min_id, gap_snapshot_id) + 1, kMaxSnapshotId);
+    }
+    sequencer.Submit({std::move(record), write.depends_on,
+                      [&extension, id](const Result<Acknowledgment>& result) {
+                        const Status& status = result.status();
+                        if (status.code() == StatusCode::kFenced ||
+                            ParseStaleSnapshotError(status)) {
+                          extension.refusals.emplace_back(id, status);
+                        }
+                      }});
     for (size_t member = 0; member < kQuorumSize; ++member) {
       sequencer.MarkDurable(member, 0, sequencer.GetLastSeq());
     }

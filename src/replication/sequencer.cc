@@ -209,7 +209,7 @@ std::optional<PrimaryWait> Sequencer::FindBlocker(const Request& request) const 
     return PrimaryWait::kOverlap;
   }
   // X4. Each cut can take a layer, and only the controller limits their number.
-  if (const SnapshotId id = snapshots_.GetLatestId(); header.snapshot_id > id &&
+  if (const SnapshotId id = snapshots_.GetLatestId(); limits_cuts_ && header.snapshot_id > id &&
                                                       snapshots_.HasLiveSnapshot(id, id) &&
                                                       !snapshots_.GetDescriptions().contains(id)) {
     return PrimaryWait::kFailover;

@@ -49,6 +49,8 @@ class Sequencer {
             RequestTable requests);
 
   void Submit(Submission&& submission);
+  // X4. A request may then make a cut although the previous snapshot has no description.
+  void DisableCutLimit() { limits_cuts_ = false; }
   // X2, X9. Logs the markers that the chunk lacks of `target`, as far as they can be admitted now.
   // Returns the chunk's table once it includes `target` and is stable (X6), and until then null.
   const SnapshotTable* MarkSnapshots(ChunkId chunk, const SnapshotTable& target);
@@ -135,6 +137,7 @@ class Sequencer {
   SnapshotTable snapshots_;      // Covers the admitted records.
   Seq snapshot_change_seq_ = 0;  // The last of this epoch that changed `snapshots_`.
   RequestKey completed_below_;   // The highest among the records of this epoch.
+  bool limits_cuts_ = true;
   CommitTracker commits_;
   InFlightWindow window_;
   PooledMap<Seq, Uncommitted> uncommitted_;

@@ -10,6 +10,7 @@
 #include "base/byte_range.h"
 #include "replication/log_merge.h"
 #include "replication/log_trust.h"
+#include "replication/record.h"
 
 namespace cleat {
 
@@ -20,8 +21,16 @@ struct Acknowledgment {
   Seq prefix_seq = 0;  // Lets the writer remember all earlier records as one run.
 };
 
-// A write or a discard that its writer will repeat. Sent as is.
+// A write or a discard that its writer will repeat.
 struct UnansweredWrite {
+  RequestId request_id = 0;
+  ByteRange range;
+  // The writer's snapshot ID when it was issued. No attempt has had a lower one.
+  SnapshotId issue_snapshot_id = kMaxSnapshotId;
+};
+
+// The part of an UnansweredWrite that release 0.3.0 knows. Sent as is.
+struct UnansweredRequest {
   RequestId request_id = 0;
   ByteRange range;
 };
@@ -35,6 +44,7 @@ struct WitnessReport {
   bool sends_unanswered_writes = false;            // Otherwise its windows may hold some back.
   // Bounds the fences and markers that may be committed, although no witness knows them.
   uint32_t unwitnessed_record_count = 0;
+  SnapshotId snapshot_id = 0;  // The writer's. No attempt has had a higher one.
 };
 
 // A writer's acknowledgments for one chunk. Those of the latest epoch suffice, because its merge

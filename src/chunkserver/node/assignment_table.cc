@@ -17,9 +17,13 @@ std::optional<WitnessResponse> DecodeWitnessReport(const proto::WitnessReport& m
                            .report = {*std::move(acknowledged), message.writer_epoch()}};
   response.report.sends_unanswered_writes = message.sends_unanswered_writes();
   response.report.unwitnessed_record_count = message.unwitnessed_record_count();
+  response.report.snapshot_id = message.snapshot_id();
   std::string_view bytes = message.unanswered_writes();
-  while (const auto write = ConsumeStruct<UnansweredWrite>(bytes)) {
-    response.report.unanswered_writes.push_back(*write);
+  for (int index = 0; const auto request = ConsumeStruct<UnansweredRequest>(bytes); ++index) {
+    response.report.unanswered_writes.push_back({request->request_id, request->range,
+                                                 index < message.issue_snapshot_ids_size()
+                                                     ? message.issue_snapshot_ids(index)
+                                                     : kMaxSnapshotId});
   }
   return response;
 }

@@ -52,16 +52,9 @@ std::vector<RepeatedWrite> HeldWrites::ListUnansweredWrites(const WitnessReport&
   std::vector<RepeatedWrite> writes;
   for (const UnansweredWrite& write : report.unanswered_writes) {
     const Submission& held = last_copies_.at({report.writer_epoch, write.request_id})->submission;
-    writes.push_back({held.record, held.depends_on});
+    writes.push_back({held.record, held.depends_on, write.issue_snapshot_id, report.snapshot_id});
   }
   return writes;
-}
-
-void HeldWrites::RefuseWrite(WriterEpoch writer_epoch, RequestId request_id, const Status& status) {
-  const auto copy = last_copies_.extract({writer_epoch, request_id});
-  if (copy.empty()) return;
-  copy.mapped()->reply.SendStatus(status);
-  entries_.erase(copy.mapped());
 }
 
 }  // namespace cleat

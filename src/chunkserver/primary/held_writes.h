@@ -32,8 +32,6 @@ class HeldWrites {
   bool HasUnansweredWrites(const WitnessReport& report) const;
   // Requires HasUnansweredWrites. Returns the last copy of each.
   std::vector<RepeatedWrite> ListUnansweredWrites(const WitnessReport& report) const;
-  // Answers the last copy, if it is held.
-  void RefuseWrite(WriterEpoch writer_epoch, RequestId request_id, const Status& status);
 
  private:
   std::list<Entry> entries_;

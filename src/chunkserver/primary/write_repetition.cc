@@ -18,7 +18,8 @@ WriteRepetition::WriteRepetition(Replica& replica, LogSync& sync, WitnessExchang
 
 void WriteRepetition::SkipUnwitnessedSeqs(MergedLog& log) {
   if (!witness_.report) return;
-  has_gap_ = std::ranges::count(log.records, log.epoch, &LogRun::epoch) > 0;
+  const auto gap = std::ranges::find(log.records, log.epoch, &LogRun::epoch);
+  if (gap != log.records.end()) gap_seq_ = gap->first_seq;
   const uint64_t count =
       witness_.report->unanswered_writes.size() + witness_.report->unwitnessed_record_count;
   AppendNoops(log, std::min<uint64_t>(count, 4 * kMaxRequestSpan));
@@ -40,26 +41,30 @@ Status WriteRepetition::SequenceWrites(const MergedLog& log) {
   }
   const std::vector<RecordHeader> headers = replica_.GetRecordLog().ListHeaders(plan.records);
   RequestTable requests = replica_.GetRecordLog().GetCheckpointRequestTable();
-  for (const RecordHeader& header : headers) requests.Apply(header);
-  const WriterEpoch writer_epoch = writes_.front().record.header.writer_epoch;
-  LogExtension extension = SequenceRepeatedWrites(std::exchange(writes_, {}), log.epoch,
-                                                  log.last_seq, std::move(requests));
+  SnapshotId gap_snapshot_id = requests.GetSnapshots().GetLatestId();
+  for (const RecordHeader& header : headers) {
+    requests.Apply(header);
+    if (header.seq < gap_seq_.value_or(kMaxSeq)) {
+      gap_snapshot_id = std::max(gap_snapshot_id, header.snapshot_id);
+    }
+  }
+  LogExtension extension = SequenceRepeatedWrites(
+      std::exchange(writes_, {}), log.epoch, log.last_seq, std::move(requests), gap_snapshot_id);
   // A write that was committed before a record of the log has left a gap. A fence and a dependent
-  // write show that, since they wait for its commit. A cut does not.
+  // write show that, since they wait for its commit. A cut does not exclude it.
   const auto is_fenced = [](const auto& refusal) {
     return refusal.second.code() == StatusCode::kFenced;
   };
-  if (has_gap_ && (std::ranges::any_of(extension.refusals, is_fenced) ||
+  if (gap_seq_ && (std::ranges::any_of(extension.refusals, is_fenced) ||
                    HasDependentRecord(headers, extension.records))) {
     witness_.lacks_records = true;
     return {StatusCode::kStaleEpoch, "the merged log lacks a write that precedes its records"};
   }
-  if (has_gap_ && !extension.refusals.empty()) {
-    CLEAT_COVER("merge_refused_unanswered_write");
-    for (const auto& [id, status] : extension.refusals) {
-      witness_.held_writes.RefuseWrite(writer_epoch, id, status);
-    }
-    return {StatusCode::kStaleEpoch, "an unanswered write has a stale snapshot ID"};
+  if (extension.needs_third_member) {
+    CLEAT_COVER("merge_lacked_write_before_cut");
+    witness_.lacks_records = true;
+    return {StatusCode::kStaleEpoch,
+            "an unanswered write cannot follow the cuts of the merged log"};
   }
   records_ = std::move(extension.records);
   witness_.repeated_write_count = records_.size();

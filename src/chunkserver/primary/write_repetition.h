@@ -18,7 +18,7 @@ class WriteRepetition {
   // HistoryFork, and would skip a new record that is below its checkpoint.
   void SkipUnwitnessedSeqs(MergedLog& log);
   // As LogSync::StartEpoch, with the writes that `log` lacks. Fails with kStaleEpoch after it has
-  // refused one, or has set `lacks_records` of the witness because one cannot follow `log`.
+  // set `lacks_records` of the witness, if one cannot follow `log`.
   Task<Status> StartEpoch(MergedLog log);
 
  private:
@@ -29,7 +29,7 @@ class WriteRepetition {
   WitnessExchange& witness_;
   std::vector<RepeatedWrite> writes_;  // Until they are sequenced.
   std::vector<Record> records_;
-  bool has_gap_ = false;  // In the merged logs.
+  std::optional<Seq> gap_seq_;  // The first that the merged logs lack.
 };
 
 }  // namespace cleat

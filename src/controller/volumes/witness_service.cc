@@ -272,7 +272,8 @@ Status ValidateWitnessReports(const proto::ReportUseRequest& request) {
     }
     min_index = index + 1;
     if (report.acknowledged().size() > kMaxReportEntryCount * sizeof(LogRun) ||
-        report.unanswered_writes().size() > kMaxReportEntryCount * sizeof(UnansweredWrite)) {
+        report.unanswered_writes().size() > kMaxReportEntryCount * sizeof(UnansweredRequest) ||
+        std::cmp_greater(report.issue_snapshot_ids_size(), kMaxReportEntryCount)) {
       return {StatusCode::kTooLarge, "the witness report of chunk {} has over {} entries", index,
               kMaxReportEntryCount};
     }

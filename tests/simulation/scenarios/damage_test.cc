@@ -135,6 +135,23 @@ class DamageTest : public ScenarioTest {
     return write;
   }
 
+  // Merges with the first backup and the writer as the witness. Leaves both members stopped.
+  void StartEpochOnlyOnThePrimary() {
+    bool has_started = false;
+    cluster->SetMessageFilter(
+        [&](const NetworkPort& from, const NetworkPort&, const Message& sent) {
+          const bool is_from_primary = from.machine == primary_->GetName();
+          has_started |= is_from_primary && MatchMessage(sent, kStart);
+          const bool is_dropped =
+              MatchMessage(sent, kStart) || (!is_from_primary && MatchMessage(sent, kSeal));
+          return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+        });
+    StartNodes({primary_, first_backup_});
+    EXPECT_TRUE(cluster->RunUntil([&] { return has_started; }, 30s));
+    for (Node* node : {primary_, first_backup_}) node->machine.LosePower();
+    cluster->SetMessageFilter(nullptr);
+  }
+
   Task<Status> StartWriteAndDamageItsOnlyRecord() {
     uint64_t payload_offset = 0;
     Task<Status> write = StartWriteThatOnlyThePrimaryLogs(payload_offset);
@@ -447,24 +464,29 @@ TEST_F(DamageTest, RecordThatIsDamagedAfterAWitnessedStartIsDropped) {
   WriteCells();
   uint64_t payload_offset = 0;
   Task<Status> write = StartWriteThatOnlyThePrimaryLogs(payload_offset);
-  bool has_started = false;
-  cluster->SetMessageFilter([&](const NetworkPort& from, const NetworkPort&, const Message& sent) {
-    const bool is_from_primary = from.machine == primary_->GetName();
-    has_started |= is_from_primary && MatchMessage(sent, kStart);
-    const bool is_dropped =
-        MatchMessage(sent, kStart) || (!is_from_primary && MatchMessage(sent, kSeal));
-    return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
-  });
-  StartNodes({primary_, first_backup_});
-  ASSERT_TRUE(cluster->RunUntil([&] { return has_started; }, 30s));
-  for (Node* node : {primary_, first_backup_}) node->machine.LosePower();
-  cluster->SetMessageFilter(nullptr);
+  ASSERT_NO_FATAL_FAILURE(StartEpochOnlyOnThePrimary());
   primary_->machine.GetDrive().CorruptByte(GetLogFileName(0), payload_offset);
   StartNodes({primary_, first_backup_, second_backup_});
   const Duration start_time = simulation.GetTime();
   ASSERT_TRUE(IsOk(cluster->RunTask(std::move(write))));
   EXPECT_LT(simulation.GetTime() - start_time, 15s);
   CheckContents();
+}
+
+// K922, which tests/simulation/open_bugs.txt runs as an expected failure.
+TEST_F(DamageTest, DISABLED_RecordThatIsDamagedAfterAWitnessedStartStopsNoRestoredChunk) {
+  StartWithWriter();
+  WriteCells();
+  uint64_t payload_offset = 0;
+  const Task<Status> write = StartWriteThatOnlyThePrimaryLogs(payload_offset);
+  ASSERT_NO_FATAL_FAILURE(StartEpochOnlyOnThePrimary());
+  primary_->machine.GetDrive().CorruptByte(GetLogFileName(0), payload_offset);
+  const auto backup = cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {}));
+  ASSERT_TRUE(IsOk(backup.status()));
+  ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().RestoreMetadata(*backup, 1))));
+  StartNodes({primary_, first_backup_, second_backup_});
+  EXPECT_TRUE(IsOk(cluster->RunTask(OpenClient(AccessMode::kReader).Read({1, 2}, 60s))))
+      << "the restored chunk waited for an operator";
 }
 
 TEST_F(DamageTest, DamagedRecordStopsNoForcedRecovery) {
@@ -1113,6 +1135,18 @@ TEST_F(DamagedPrimaryTest, OutdatedMemberGetsAGrantAndRepairsAll) {
       GetFileOffset(kDamagedCell * kCellBytes + kBlockBytes, BlockState::kPrimarySlot));
   RestartNodes({primary_, second_backup_, first_backup_});
   ASSERT_TRUE(IsOk(ReadCell(0, 15s)));
+  simulation.RunFor(30s);
+  CheckContents();
+}
+
+// K1112. The primary's new process does not know that its last epoch has not served.
+TEST_F(DamagedPrimaryTest, RestartAfterAWitnessedStartStopsNoMerge) {
+  PrepareMembers();
+  uint64_t payload_offset = 0;
+  Task<Status> write = StartWriteThatOnlyThePrimaryLogs(payload_offset);
+  ASSERT_NO_FATAL_FAILURE(StartEpochOnlyOnThePrimary());
+  StartNodes({primary_, first_backup_, second_backup_});
+  ASSERT_TRUE(IsOk(cluster->RunTask(std::move(write))));
   simulation.RunFor(30s);
   CheckContents();
 }

@@ -475,6 +475,59 @@ TEST_F(EarlierCutTest, OldPrimaryClonesNoEarlierCut) {
   WaitUntilHealthy();
 }
 
+// A reader sees a write without an answer, and a snapshot is requested. The writer learns its ID
+// from the refusal of a later write. A rollback then removes the first write from a backup.
+class WriteBeforeCutTest : public ScenarioTest {
+ protected:
+  // The other backup receives the records after the first write if `leaves_gap`, and else none.
+  void CheckSnapshotAfterRollback(bool leaves_gap) {
+    StartCluster({}, /*cell_count=*/4, kBlockBytes);
+    RecordedClient& writer = OpenClient(AccessMode::kWriter);
+    RecordedClient& reader = OpenClient(AccessMode::kReader);
+    SnapshotWorkload snapshots(*cluster, *volume);
+    ASSERT_TRUE(IsOk(cluster->RunTask(snapshots.CreateSnapshot()).status()));
+    ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({2, 3}))));
+    Node& primary = FindPrimary();
+    const std::vector<Node*> backups = FindBackups();
+    simulation.RunFor(2s);
+    const DriveSnapshot disk = backups[0]->machine.GetDrive().TakeSnapshot();
+    const RequestId first_id = writer.GetNextRequestId();
+    cluster->SetMessageFilter([&](const NetworkPort&, const NetworkPort& to, const Message& sent) {
+      const auto append = MatchMessage(sent, kAppend);
+      const bool is_withheld = append && to.machine == backups[1]->GetName() &&
+                               (!leaves_gap || append->body.record.request_id == first_id);
+      const bool is_dropped = is_withheld || MatchMessage(sent, kFetch) ||
+                              MatchResponse(sent, kWrite) || MatchResponse(sent, kMarkSnapshots) ||
+                              GetEnvelope(sent).method_id == kPingMethodId;
+      return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+    });
+    std::ignore = writer.Write({0, 1});
+    simulation.RunFor(5ms);
+    ASSERT_TRUE(IsOk(cluster->RunTask(reader.Read({0, 1}))));
+    auto creation = snapshots.CreateSnapshot();
+    simulation.RunFor(10ms);
+    std::ignore = writer.Write({1, 2});
+    simulation.RunFor(5ms);
+    for (Node* node : {&primary, backups[0]}) node->machine.LosePower();
+    backups[0]->ReplaceDisk(disk);
+    cluster->GetReplicaMonitor().ForgetReplicas(ComputeNodeId(backups[0]->GetName()));
+    cluster->GetMonitor().ObserveRollback();
+    cluster->SetMessageFilter(nullptr);
+    cluster->StartNode(*backups[0]);
+    EXPECT_EQ(cluster->RunTask(writer.ResolveWrites(10s)).ok(), !leaves_gap);
+    cluster->StartNode(primary);
+    const Result<SnapshotId> id = cluster->RunTask(std::move(creation));
+    ASSERT_TRUE(IsOk(id.status()));
+    EXPECT_TRUE(IsOk(cluster->RunTask(snapshots.CheckSnapshot(*id))));
+  }
+};
+
+// K1211
+TEST_F(WriteBeforeCutTest, RepeatedWritePrecedesTheCut) { CheckSnapshotAfterRollback(false); }
+
+// K1211
+TEST_F(WriteBeforeCutTest, GapBeforeTheCutNeedsTheThirdMember) { CheckSnapshotAfterRollback(true); }
+
 // K1093. A lagging member copies a cut that the leader has not heard of, and its source stops.
 class CopiedCutTest : public ScenarioTest {
  protected:

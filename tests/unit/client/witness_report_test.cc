@@ -23,7 +23,7 @@ class WitnessReportTest : public FakeClusterTest {
       for (const proto::WitnessReport& report : packet.body.witness_reports()) {
         std::string_view bytes = report.unanswered_writes();
         listed_ids.emplace();
-        while (const auto write = ConsumeStruct<UnansweredWrite>(bytes)) {
+        while (const auto write = ConsumeStruct<UnansweredRequest>(bytes)) {
           listed_ids->push_back(write->request_id);
         }
       }

@@ -41,6 +41,62 @@ TEST(LogExtensionTest, RefusesAWriteAfterAFenceOrACut) {
   }
 }
 
+// The held copy has `held_id`. The writer had `issue_id` at first, and has `writer_id` now.
+RepeatedWrite MakeDiscardWithSnapshotIds(RequestId id, SnapshotId issue_id, SnapshotId held_id,
+                                         SnapshotId writer_id) {
+  RepeatedWrite write = MakeDiscard(id, {8 * id, 8});
+  write.record.header.snapshot_id = held_id;
+  write.min_snapshot_id = issue_id;
+  write.max_snapshot_id = writer_id;
+  return write;
+}
+
+// Its snapshot has no description.
+RequestTable MakeTableAfterCut(SnapshotId id) {
+  RequestTable requests(1);
+  requests.Apply(MakeSnapshotMarker({}, id));
+  return requests;
+}
+
+// K1211, K1212
+TEST(LogExtensionTest, EachWriteGetsItsLowestPossibleSnapshotId) {
+  const std::vector writes = {
+      MakeDiscardWithSnapshotIds(1, 1, 1, 4), MakeDiscardWithSnapshotIds(2, 2, 4, 4),
+      MakeDiscardWithSnapshotIds(3, 3, 4, 4), MakeDiscardWithSnapshotIds(4, 4, 4, 4)};
+  const LogExtension extension = SequenceRepeatedWrites(writes, 7, 10, MakeTableAfterCut(2));
+  std::vector<SnapshotId> ids;
+  ids.reserve(extension.records.size());
+  for (const Record& record : extension.records) ids.push_back(record.header.snapshot_id);
+  EXPECT_THAT(ids, ElementsAre(2, 2, 3, 4));
+  EXPECT_FALSE(extension.needs_third_member);
+}
+
+TEST(LogExtensionTest, WriteThatMayPrecedeALiveCutNeedsTheThirdMember) {
+  const auto needs_third_member = [](const RequestTable& requests, SnapshotId issue_id,
+                                     SnapshotId gap_id) {
+    const std::vector writes = {MakeDiscardWithSnapshotIds(1, issue_id, 2, 2)};
+    return SequenceRepeatedWrites(writes, 7, 10, requests, gap_id).needs_third_member;
+  };
+  EXPECT_TRUE(needs_third_member(MakeTableAfterCut(2), /*issue_id=*/1, /*gap_id=*/1));
+  EXPECT_FALSE(needs_third_member(MakeTableAfterCut(2), /*issue_id=*/2, /*gap_id=*/1));
+  EXPECT_FALSE(needs_third_member(MakeTableAfterCut(2), /*issue_id=*/1, /*gap_id=*/2));
+  RequestTable with_write = MakeTableAfterCut(2);
+  with_write.Apply(MakeDiscard(1, {8, 8}).record.header);
+  EXPECT_FALSE(needs_third_member(with_write, /*issue_id=*/1, /*gap_id=*/1));
+  RequestTable with_deletion(1);
+  with_deletion.Apply(MakeSnapshotMarker({}, 2, {2, 2}));
+  EXPECT_FALSE(needs_third_member(with_deletion, /*issue_id=*/1, /*gap_id=*/1));
+}
+
+TEST(LogExtensionTest, TooManyCutsNeedTheThirdMember) {
+  std::vector<RepeatedWrite> writes;
+  for (uint64_t id = 1; id <= kMaxRepeatedCuts + 1; ++id) {
+    writes.push_back(MakeDiscardWithSnapshotIds(id, id, id, id));
+    EXPECT_EQ(SequenceRepeatedWrites(writes, 7, 10, RequestTable(1)).needs_third_member,
+              id > kMaxRepeatedCuts);
+  }
+}
+
 TEST(LogExtensionTest, OnlyALaterOverlappingWriteIsADependent) {
   const std::vector added = {MakeDiscard(2, {0, 8}).record};
   const auto has_dependent = [&](RequestId id, ByteRange range) {

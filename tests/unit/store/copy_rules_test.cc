@@ -1,5 +1,6 @@
 // The guards of the rules C3, C4 and R3 in a store that receives blocks.
 
+#include "store/replica/descriptors.h"
 #include "unit/store/test_store.h"
 
 namespace cleat {
@@ -96,6 +97,39 @@ TEST_F(CopyRulesTest, CopiedCheckpointCountsAsStableInTheSealedEpoch) {
   EXPECT_OK(Await(target_->GetBlockTransfer().WriteImage(ReadBlocks())));
   EXPECT_OK(Await(target_->GetBlockTransfer().FinishCopy()));
   EXPECT_EQ(target_->GetState().stable_epoch, 3);
+}
+
+// K1204. The sealed epoch may never serve.
+TEST_F(CopyRulesTest, CopyTakesTheStableEpochOfItsSource) {
+  BlockTransfer& transfer = target_->GetBlockTransfer();
+  EXPECT_OK(Await(target_->GetRecordLog().Seal(5)));
+  EXPECT_OK(Await(transfer.BeginCopy(*Await(replica_->GetCheckpointer().CheckpointNow()), 2)));
+  EXPECT_EQ(target_->GetState().stable_epoch, 2);
+  ImageBlocks blocks = ReadBlocks();
+  blocks.stable_epoch = 3;
+  Task<Status> write = transfer.WriteImage(blocks);
+  EXPECT_EQ(transfer.GetPendingPrefix(), (Floor{1, 3}));
+  EXPECT_OK(Await(std::move(write)));
+  EXPECT_EQ(transfer.GetPendingPrefix(), Floor());
+  EXPECT_OK(Await(transfer.FinishCopy()));
+  EXPECT_EQ(target_->GetState().stable_epoch, 3);
+}
+
+// K1210
+TEST(ReplicaMetadataTest, UnfinishedCopyOfAnEarlierReleaseCountsAsStableInTheSealedEpoch) {
+  const auto decode_stable_epoch = [](Seq image_valid_at, bool is_earlier_release) {
+    constexpr size_t kReleaseFlagOffset = 111;  // Of the byte with kTracksImageOrigins.
+    std::string bytes = EncodeDescriptor(ReplicaMetadata{.sealed_epoch = 5,
+                                                         .checkpoint = {10, RequestTable()},
+                                                         .stable_epoch = 2,
+                                                         .image_valid_at = image_valid_at});
+    EXPECT_EQ(bytes[kReleaseFlagOffset], 1);
+    if (is_earlier_release) bytes[kReleaseFlagOffset] = 0;
+    return std::get<ReplicaMetadata>(*DecodeLogEntry(bytes, 0)).stable_epoch;
+  };
+  EXPECT_EQ(decode_stable_epoch(11, /*is_earlier_release=*/true), 5);
+  EXPECT_EQ(decode_stable_epoch(10, /*is_earlier_release=*/true), 2);
+  EXPECT_EQ(decode_stable_epoch(11, /*is_earlier_release=*/false), 2);
 }
 
 TEST_F(CopyRulesTest, ReadWaitsUntilTheCheckpointReachesTheCopiedBlocks) {
