@@ -12,10 +12,12 @@ If the other two had served with them, one of those would show a later epoch.
 
 **Rejected.** Refusing the witnessed start beside damage would stop chunks that can serve with a floor (V4).
 
-**Limit.** The knowledge is not stored. If the damaged member's process restarts in that state, the chunk waits as before, by reading. Stopping that member lets the others merge with the writer as their witness.
+**After a restart.** That knowledge is not stored, so the chunk still waited if the damaged member's process restarted. A simulator scenario showed that.
+After every three recoveries that have failed at damage, another primary now ignores that member's reply once, and asks the writers, as in [K922](k922-record-damaged-after-witnessed-start.md). That is the merge which stopping the member used to allow.
+Storing the knowledge would need a durable write before each epoch serves, and a rollback could restore it. Without a writer, the chunk waits as in [K651](k651-wait-for-a-dead-writer.md).
 
 **Cost.** None in bytes: the number is in the unused upper half of a flag.
 
-**Tests.** `ReduceDamagedLogTest.RecordsOfUnservedEpochsShowNoRollback`. The three seeds failed just before this fix, and passed with it.
+**Tests.** `ReduceDamagedLogTest.RecordsOfUnservedEpochsShowNoRollback`. The three seeds failed just before this fix, and passed with it. `RestartAfterAWitnessedStartStopsNoMerge` fails without the second fix.
 
 **A wrong alarm.** The seeds 44942 and 54860 reported a lack of acknowledged records without a cause. Their merges had waited for a record that injected read errors made unreadable, which shared that coverage marker. It now has its own, which still needs damage or a read error.

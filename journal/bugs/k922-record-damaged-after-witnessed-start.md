@@ -10,4 +10,8 @@
 
 **Cost.** None beyond a witnessed merge. Without a writer, the chunk waits as in [K651](k651-wait-for-a-dead-writer.md). After a metadata restore, every reply is required, so it still needs a forced recovery.
 
-**Test.** `RecordThatIsDamagedAfterAWitnessedStartIsDropped` fails without the fix.
+**Why it stays after a restore.** Take two histories. In the first, no other member started that epoch, and the record was never committed. In the second, one did, a writer that opened after the backup read the record and died,
+and that member was rolled back to before its start. The three disks and the restored metadata are equal in both, and no listed writer speaks for the unlisted one. Dropping the record is right in the first, and silently loses a write that was read in the second.
+The record's bytes are gone in both, so only the consent to that loss is missing, which is what a forced recovery gives ([K641](k641-damaged-holder-ends-the-wait.md)).
+
+**Tests.** `RecordThatIsDamagedAfterAWitnessedStartIsDropped` fails without the fix. `RecordThatIsDamagedAfterAWitnessedStartStopsNoRestoredChunk` is the expected failure.

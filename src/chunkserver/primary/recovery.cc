@@ -256,14 +256,20 @@ Task<> ExcludeDamagedReplica(const Replica& replica, const Grant& grant, SealRou
   ExcludeReply(grant, round, id);
 }
 
-// No follower can start with a record whose only copy is damaged. If that copy's log is also needed
-// as evidence against a rollback, the writers take its place, as if its reply were lost (M5).
-Task<> ReplaceDamagedReplyByWitness(const Replica& replica, const Grant& grant, SealRound& round,
+// No follower can start with a record whose only copy is damaged, or with a copy that fails at a
+// damaged block. If that replica's log is also needed as evidence against a rollback, the writers
+// take its place, as if its reply were lost (M5).
+Task<> ReplaceDamagedReplyByWitness(Replica& replica, const Grant& grant, SealRound& round,
                                     ReplicaId id, WitnessExchange& witness) {
   if (id == replica.GetId() || round.replies.size() < kReplicaCount || witness.report ||
-      !grant.required_seals.empty() ||
-      !HasUnfetchableRecord(MergeReplies(round.replies, replica.GetSealedEpoch()), round.replies)) {
+      !grant.required_seals.empty()) {
     co_return;
+  }
+  if (!HasUnfetchableRecord(MergeReplies(round.replies, replica.GetSealedEpoch()), round.replies)) {
+    // The writers may not answer, so the other attempts use all three replies.
+    if (replica.GetDamagedRecoveryCount() % (kMaxFailedAttempts + 1) != kMaxFailedAttempts)
+      co_return;
+    replica.CountDamagedRecovery();
   }
   CLEAT_COVER("merge_replaced_damaged_reply_by_witness");
   round.replies.erase(std::ranges::find(round.replies, id, &SealReply::replica_id));
