@@ -15,6 +15,14 @@
 
 **Cost.** A process that keeps the mount busy delays a shutdown by up to 5 minutes.
 
-**Left.** `cleat-nbd@` and a file daemon with `--socket` need the drop-in. A mount that `mount -t cleat` has started from a shell ends with that shell's control group. No test shows those, because the suite has no guest with systemd.
+**Regressions.** An independent test (model-run) found two in the first version. No release had them.
+
+| ID | Symptom | Fix |
+| --- | --- | --- |
+| K1300 | The guide's drop-in had `Requires=`, so the restart of a fenced database started the mount again, which fenced its successor | `Requisite=`, with which the finder's case passes |
+| K1301 | During an outage, an unused mount delayed a shutdown by 5 minutes, because `umount` first looked at the directory | `--no-canonicalize`. The test is `test_unused_mount_delays_shutdown_during_outage` |
+
+**Left.** The waits miss a container's bind mount, which does not make `umount` fail, and a process in another network namespace, whose connection `/proc/net/unix` does not list (K1303).
+`cleat-nbd@` and a file daemon with `--socket` need the drop-in. A mount that `mount -t cleat` has started from a shell ends with that shell's control group. No test shows those, because the suite has no guest with systemd.
 
 **Tests.** `test_shutdown_stops_unit_before_its_user` runs the units' commands, and fails without the fix. The finder's reboot with PostgreSQL passes too, as did one with a process that was attached to the file daemon.

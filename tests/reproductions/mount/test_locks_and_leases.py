@@ -11,6 +11,7 @@ from testbed.cluster import start_cluster
 from testbed.mounts import create_file_system, start_mount, write_and_sync
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.processes import start_python
+from testbed.timing import poll_until
 
 LOCKER_SOURCE = """
 import errno, fcntl, os, sys
@@ -49,7 +50,7 @@ def test_deadlock_is_missed_after_third_holder_unlocks():
 
 
 def test_reader_keeps_exclusive_lease_beside_write():
-    """K1224, now part of K15: without the guard, a process takes an exclusive lease.
+    """K15, K1224: without the guard, a process takes an exclusive lease.
     Another then overwrites the file.
 
     Trigger: the lease is on a read-only mount. Control: it is on the writer's."""
@@ -65,7 +66,7 @@ def test_reader_keeps_exclusive_lease_beside_write():
     except OSError:
         return
     process = start_python("import sys; open(sys.argv[1], 'w').write('new')", writer / "table")
-    time.sleep(3)
+    poll_until(lambda: process.poll() is not None, 3 if IS_CONTROL else 60)
     has_lease = fcntl.fcntl(descriptor, fcntl.F_GETLEASE) == fcntl.F_WRLCK
     contents = os.pread(descriptor, 3, 0)
     check_outcome(not has_lease or contents == b"old", f"""expected a refused or broken lease, or

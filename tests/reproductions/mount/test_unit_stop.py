@@ -8,11 +8,11 @@ import subprocess
 import pytest
 
 from harness.command import BUILD_DIRECTORY, CLEAT, REPOSITORY, run_program
-from testbed.cluster import start_cluster
+from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.mount_commands import list_mount_entries
 from testbed.mounts import create_file_system, start_mount
 from testbed.outcome import IS_CONTROL, check_outcome
-from testbed.processes import start_python
+from testbed.processes import pause_processes, start_python
 from testbed.timing import poll_until
 
 ATTACH_SOURCE = """
@@ -66,6 +66,20 @@ def test_shutdown_stops_unit_before_its_user(unit_name):
                   "expected ExecStop to wait for the process; it has ended")
     user.kill()
     assert stop.wait() == 0
+
+
+def test_unused_mount_delays_shutdown_during_outage():
+    """K1301: a shutdown stops a reader's unit while the chunkservers are paused.
+    Control: they run."""
+    cluster = start_cluster("--controllers", 1)
+    create_file_system(cluster)
+    path, mount = start_mount(cluster, "reader", "--read-only")
+    pause_processes([] if IS_CONTROL else [cluster.get_pid(name) for name in CHUNKSERVERS])
+    stop = start_unit_command(cluster, "cleat-mount", "ExecStop", "stopping", MAINPID=mount.pid,
+                              DIRECTORY=path)
+    check_outcome(poll_until(lambda: stop.poll() is not None, 30),
+                  "expected ExecStop to end within 30 s")
+    assert not list_mount_entries(path)
 
 
 def test_cancelled_unit_unmounts_other_mount():
