@@ -6,6 +6,6 @@
 
 **Cause.** Each read, merged and replaced the file without a lock. So did `issue` and `rotate` for an etcd member.
 
-**Fix.** All lock the credential directory meanwhile. A lock file in it caused [K1231](k1231-revocation-omitted-from-list.md).
+**Fix.** All hold `revocations.lock` in the credential directory meanwhile. Its first mode caused [K1231](k1231-revocation-omitted-from-list.md).
 
 **Test.** `test_revocation_keeps_the_ids_of_a_concurrent_one`. The finder's reproduction needs up to 100 rounds, and is not kept.

@@ -6,9 +6,11 @@
 
 **Cause.** The first command created the lock file, with its own owner and mode 0600. And `revoke --id` dropped every error of the list's update, since it may run without the directory.
 
-**Fix.** The commands lock the directory itself. `revoke --id` fails if it finds the directory and cannot update the list, and says so if it finds none.
+**Fix.** The lock file is writable by every user who can enter the directory. `revoke --id` fails if it finds the directory and cannot update the list, and says so if it finds none.
 The same mistake elsewhere: `rotate` of an etcd member replaced the credential before it rewrote the list, so a failure there lost the previous ID. It now rewrites the list first.
 
-**Tests.** `test_revocation_leaves_no_lock_file` and `test_unwritable_etcd_list_is_reported`. Both fail without the fix. K1085's test now locks the directory too.
+**Tests.** `test_revocation_lock_admits_other_users` and `test_unwritable_etcd_list_is_reported`. Both fail without the fix.
+
+**Failed attempt (K1304).** The first fix locked the directory itself. An independent test of the fixes (model-run) found that this fails on a guarded Cleat mount, which refuses locks on directories.
 
 **Cost.** `revoke --id` beside a read-only credential directory now exits with an error, after it has revoked the ID in the cluster.

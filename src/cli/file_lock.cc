@@ -11,8 +11,8 @@ namespace cleat {
 Result<UniqueFd> LockFile(const std::filesystem::path& path, Duration timeout, LockMode mode) {
   const bool is_shared = mode == LockMode::kShared;
   const std::string operation = fmt::format("cannot lock {}", path.string());
-  const int access_flags = mode == LockMode::kExclusive ? O_RDWR | O_CREAT : O_RDONLY;
-  UniqueFd file(open(path.c_str(), access_flags | O_CLOEXEC | O_NOFOLLOW, 0600));
+  UniqueFd file(
+      open(path.c_str(), (is_shared ? O_RDONLY : O_RDWR | O_CREAT) | O_CLOEXEC | O_NOFOLLOW, 0600));
   if (!file) return Status::FromErrno(errno, operation);
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   while (flock(file.get(), (is_shared ? LOCK_SH : LOCK_EX) | LOCK_NB) != 0) {

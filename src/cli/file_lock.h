@@ -10,8 +10,7 @@ namespace cleat {
 
 enum class LockMode : uint8_t {
   kExclusive,
-  kShared,     // Creates nothing, and needs only permission to read.
-  kDirectory,  // Exclusive, and otherwise as kShared. Unlike a file, it gets no caller's owner.
+  kShared,  // Creates nothing, and needs only permission to read.
 };
 
 // Creates `path` if it is absent, and locks it until the descriptor closes. Fails with kConflict if

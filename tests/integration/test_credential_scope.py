@@ -1,7 +1,6 @@
 """A credential reaches only its own cluster, and a revoked one does not reach etcd."""
 
 import fcntl
-import os
 import shutil
 import signal
 import subprocess
@@ -77,29 +76,25 @@ def test_revocation_keeps_the_ids_of_a_concurrent_one(shared_cluster, directory)
     own = shutil.copytree(shared_cluster.directory / "credentials", directory / "own")
     other = shutil.copytree(own, directory / "other")
     shared_cluster.run("credentials", "revoke", "--dir", other, "--id", "0000000000001085")
-    lock = os.open(own, os.O_RDONLY)
-    try:
+    with open(own / "revocations.lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         process = subprocess.Popen([CLEAT, "credentials", "revoke", "--dir", own,
                                     "--id", "0000000000002085"])
         with pytest.raises(subprocess.TimeoutExpired):
             process.wait(2)
         shutil.copy(other / "etcd-revoked.crl", own)
-    finally:
-        os.close(lock)
     assert process.wait(60) == 0
     text = run_program("openssl", "crl", "-inform", "DER", "-in", own / "etcd-revoked.crl",
                        "-noout", "-text").stdout
     assert "Serial Number: 1085" in text and "Serial Number: 2085" in text
 
 
-def test_revocation_leaves_no_lock_file(shared_cluster, directory):
-    """K1231. One that root had created kept the directory's owner out."""
+def test_revocation_lock_admits_other_users(shared_cluster, directory):
+    """K1231. A lock file that root had created kept the directory's owner out."""
     own = shutil.copytree(shared_cluster.directory / "credentials", directory / "own",
                           ignore=shutil.ignore_patterns("*.lock"))
-    paths = set(own.iterdir())
     shared_cluster.run("credentials", "revoke", "--dir", own, "--id", "0000000000001231")
-    assert set(own.iterdir()) == paths
+    assert (own / "revocations.lock").stat().st_mode & 0o777 == 0o666
 
 
 def test_unwritable_etcd_list_is_reported(shared_cluster, directory):

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
+#include <sys/stat.h>
 
 #include "base/config_table.h"
 #include "base/files.h"
@@ -80,7 +81,11 @@ Result<uint64_t> CredentialDirectory::ReadId() const {
 }
 
 Result<UniqueFd> CredentialDirectory::LockEtcdRevocationList() const {
-  return LockFile(path_ / ".", kRevocationLockTimeout, LockMode::kDirectory);
+  Result<UniqueFd> lock = LockFile(path_ / "revocations.lock", kRevocationLockTimeout);
+  // A file that root has created must not keep out the owner of this private directory. The call
+  // fails for any user but the file's creator.
+  if (lock.ok()) std::ignore = fchmod(lock->get(), 0666);
+  return lock;
 }
 
 Status CredentialDirectory::RewriteEtcdRevocationList() const {
