@@ -6,8 +6,10 @@
 
 **Cause.** The mount searched for a cycle only when a wait began, and only through the first conflicting holder.
 
-**Fix.** It searches again whenever that holder changes.
+**Fix.** It searches again after every change of the mount's locks.
 
-**Cost.** One search for each waiter at such a change. Not measured.
+**Failed attempt (K1302).** The first fix searched only if that holder had changed. An independent test (model-run) still hung eight processes with random locks: a holder can change and change back before the waiter runs.
 
-**Test.** `test_deadlock_is_missed_after_third_holder_unlocks` fails without the fix.
+**Cost.** One search for each waiter at each change. Not measured.
+
+**Test.** `test_deadlock_is_missed_after_third_holder_unlocks` fails without the fix, and `test_random_lock_order.py` with the first.

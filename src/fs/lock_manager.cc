@@ -28,12 +28,8 @@ Task<Errno> LockManager::WaitAndSetLock(FileLock lock) {
     const auto waiter = waiting_locks_.insert(waiting_locks_.end(), lock);
     const absl::Cleanup remove_waiter = [&] { waiting_locks_.erase(waiter); };
     // A cycle can also form later, when the request starts to wait for another holder.
-    std::optional<uint64_t> checked_owner;
-    while (const std::optional<FileLock> held = locks_.FindConflict(lock)) {
-      if (checked_owner != held->owner && locks_.WouldDeadlock(lock, waiting_locks_)) {
-        co_return EDEADLK;
-      }
-      checked_owner = held->owner;
+    while (locks_.FindConflict(lock)) {
+      if (locks_.WouldDeadlock(lock, waiting_locks_)) co_return EDEADLK;
       co_await locks_changed_.Wait();
     }
   }
