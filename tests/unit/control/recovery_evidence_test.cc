@@ -96,6 +96,40 @@ TEST_F(RecoveryEvidenceTest, ReaderWithoutAReadStopsNothing) {
   EXPECT_NE(DescribeFirstChunk().primary(), "") << GetStatusText();
 }
 
+// K1310, which tests/simulation/open_bugs.txt runs as an expected failure. The second chunk is on
+// three other nodes, which keep the recovery's writer epoch.
+TEST_F(RecoveryEvidenceTest, DISABLED_ChunkOnOtherNodesHidesNoEarlierHistory) {
+  StartWithVolume(6, 3, /*chunk_count=*/2);
+  backup_ = BackUp();
+  const auto old_names = DescribeFirstChunk().replicas();
+  const std::vector<std::string> lost_names = {old_names[1], old_names[2]};
+  for (const std::string& name : lost_names) GetNode(name).machine->LosePower();
+  for (const std::string& name : lost_names) {
+    StartNode(AddNode(name + "-next", GetNode(name).rack));
+    backup_.add_node_names(name + "-next");
+    simulation_.RunFor(5s);
+    RemoveNode(name);
+  }
+  simulation_.RunFor(15s);
+  TestNode& survivor = GetNode(old_names[0]);
+  survivor_disk_ = survivor.machine->GetDrive().TakeSnapshot();
+  ASSERT_EQ(ForceRecovery().chunks_size(), 1);
+  OpenWriter();
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+  const auto new_names = DescribeFirstChunk().replicas();
+  ASSERT_THAT(new_names, testing::UnorderedElementsAre(survivor.name, lost_names[0] + "-next",
+                                                       lost_names[1] + "-next"));
+  for (const std::string& name : new_names) GetNode(name).machine->LosePower();
+  survivor.ReplaceDisk(survivor_disk_);
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup_).ok());
+  for (const std::string& name : old_names) StartNode(GetNode(name));
+  for (const std::string& name : lost_names) RemoveNode(name + "-next");
+  simulation_.RunFor(30s);
+  EXPECT_EQ(DescribeFirstChunk().primary(), "") << "the earlier history is served";
+}
+
 TEST_F(RestoreTest, WriterThatClosedUnderAnEarlierReleaseBlocksNoDeletion) {
   StartWithVolume(3, 3);
   volume_.reset();
