@@ -13,6 +13,12 @@ Deletions, renames over another name, truncations, hole punches and additions to
 
 **Cost.** While the journal's chunk is full, creations, renames, other changes of attributes and overwrites in other chunks fail after about 400 changes. Each failure costs one request.
 
-**Left.** By reading: each new writer has its own 128 KiB, and up to 2 MiB that it accepts before a write has lacked space. Each hole punch with an `fsync` still adds an entry of about 110 bytes, even if it frees nothing.
+**Second fix.** Each new writer had its own 128 KiB, and each hole punch with an `fsync` added about 110 bytes, even if it freed nothing. 20,000 such punches took 2.1 MiB, and 20 writers 4 MiB.
+A small dump is now due on a full cluster too, so the journal reuses its regions. It is due only within 64 KiB after each multiple of two to four times the metadata's size.
+So few volumes dump at the moment when the disks fill up, which was the objection above, and the rule needs no state of earlier writers.
 
-**Tests.** `FullClusterTest` and `test_temporary_files_block_deletions`.
+Refusing such punches was not built: the file system cannot tell whether a mapped range stores anything.
+
+**Still open.** A dump of over 4 MiB could itself [use up the reserve](k732-dump-on-full-cluster.md), so such a journal still grows. A smaller one can take 512 KiB, or up to eight times its metadata, and all volumes share the reserve.
+
+**Tests.** `FullClusterTest`, `test_temporary_files_block_deletions`, and `JournalGrowthTest`, whose two cases fail without the second fix. `SyncedHolePunchesBesideLargeMetadata` is the expected failure.

@@ -295,6 +295,9 @@ inline constexpr Duration kMaxRepairRetryDelay = 4s;
 // A heartbeat names at most this many chunks whose local replica has damage.
 inline constexpr size_t kMaxReportedDamagedChunks = 1024;
 inline constexpr Duration kSpaceSampleLifetime = 100ms;
+// The payload bytes that a file system queues while its disks have space. Small, because a commit's
+// write queues behind these in the connection and in the replicas' logs.
+inline constexpr uint64_t kMaxWriteBehindBytes = 16 * kMiB;
 inline constexpr size_t kMaxOpenImageFiles = 512;
 inline constexpr size_t kRunsPerSubmissionLock = 256;
 inline constexpr size_t kPrefetchedRecordCount = 16;

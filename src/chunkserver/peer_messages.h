@@ -126,11 +126,12 @@ struct StatusMessage {
   uint8_t is_blocked_by_damage : 7 = 0;  // See ImageCopier::IsBlockedByDamage.
 };
 
-// The trailer of a status, while a record is queued for the follower's disk (kQueuedRecordDelay).
-// Earlier releases read only its first field.
-struct QueuedRecordTrailer {
+// The trailer of a status, unless its later fields have their default values. Earlier releases read
+// only the first.
+struct StatusTrailer {
   Duration disk_latency{};
-  uint64_t has_queued_record = 1;
+  uint64_t has_queued_record = 0;                      // For its disk. See kQueuedRecordDelay.
+  uint64_t write_behind_bytes = kMaxWriteBehindBytes;  // See WriteResponse.
 };
 
 // D2. It is returned unchanged if the recipient has sealed exactly `address.epoch`.

@@ -62,6 +62,9 @@ bool ChunkWriter::HasUnansweredWrite() const {
 }
 
 ChunkWriter::WriteIndex ChunkWriter::Add(ChunkWrite write) {
+  // Other volumes may have filled the disks. A stall does not lower the limit, because the writes
+  // that exceed a lower one would delay the caller's commits to other chunks.
+  if (IsIdle() && router_.GetClock().Now() >= write_behind_expiry_) write_behind_bytes_ = 0;
   const WriteIndex index = first_index_ + entries_.size();
   Entry& entry = *entries_.emplace_back(std::make_unique<Entry>(*this, index, std::move(write)));
   if (!entry.IsDiscard()) entry.log_offset = log_detector_.MatchWrite(entry.write.range);
@@ -267,6 +270,11 @@ Result<Duration> ChunkWriter::Entry::AcceptResponse(Message response) {
   CLEAT_ASSIGN_OR_RETURN(const Packet<WriteResponse> packet,
                          Rpc::DecodeResponse(kWrite, std::move(response)));
   Result<Duration> latency = owner.router_.RecordAcknowledgment(owner.chunk_.index, packet.body);
+  if (latency.ok()) {
+    std::string_view payload = packet.payload.view();
+    owner.write_behind_bytes_ = ConsumeStruct<uint64_t>(payload).value_or(kMaxWriteBehindBytes);
+    owner.write_behind_expiry_ = owner.router_.GetClock().Now() + kSpaceSampleLifetime;
+  }
   if (latency.ok() && owner.HasUnwitnessedWrite() && packet.body.prefix_seq >= packet.body.seq) {
     owner.covering_writes_.erase(index);
     if (first_completed_below > owner.last_unwitnessed_id_) {

@@ -59,6 +59,8 @@ class ChunkWriter {
   ChunkWriter(const ChunkWriter&) = delete;
 
   bool IsIdle() const { return entries_.empty(); }
+  // See Volume::GetWriteBehindBytes.
+  uint64_t GetWriteBehindBytes() const { return write_behind_bytes_; }
   // Sends each write that may be committed, unless a copy is in flight. Returns them, with the IDs
   // that the primary knows.
   std::vector<UnansweredWrite> RepeatUnansweredWrites();
@@ -182,6 +184,8 @@ class ChunkWriter {
   absl::btree_set<WriteIndex> covering_writes_;   // Each depends on such a write.
   bool has_uncovered_write_ = false;              // One has no incomplete dependent.
   absl::btree_set<WriteIndex> sent_beyond_span_;  // Serial writes, complete or not.
+  uint64_t write_behind_bytes_ = 0;
+  Instant write_behind_expiry_ = Instant::min();
   Semaphore space_check_lock_{1};
   Instant space_check_time_ = Instant::min();
   bool is_full_ = false;  // At that time.

@@ -48,6 +48,9 @@ class RemoteVolume : public Volume {
     return writer_.Retry(request_id, timeout);
   }
   void DisableWriteCancellation() override { writer_.DisableWriteCancellation(); }
+  uint64_t GetWriteBehindBytes(uint64_t chunk_index) const override {
+    return writer_.GetWriteBehindBytes(chunk_index);
+  }
   Task<bool> IsChunkFull(uint64_t chunk_index) override { return router_.IsChunkFull(chunk_index); }
   Task<Status> CheckNotFenced(Duration timeout) override;
   Task<Status> CheckNoForcedRecovery(Duration timeout) override {

@@ -103,6 +103,9 @@ class Volume {
   // uses the disks' reserve. The caller then issues only writes that free space, until IsChunkFull
   // is false.
   virtual void DisableWriteCancellation() {}
+  // For such a caller, while it has an incomplete write to the chunk. If each volume queues at most
+  // twice this many bytes there, the disks can store them all. Zero until the chunk has answered.
+  virtual uint64_t GetWriteBehindBytes(uint64_t /*chunk_index*/) const { return UINT64_MAX; }
   // Whether the disks of the chunk have only their reserve left. Has no timeout.
   virtual Task<bool> IsChunkFull(uint64_t chunk_index) = 0;
 

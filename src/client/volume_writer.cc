@@ -51,6 +51,11 @@ Task<Status> VolumeWriter::Retry(RequestId request_id, Duration timeout) {
   return MakeCompletedTask(std::move(status));
 }
 
+uint64_t VolumeWriter::GetWriteBehindBytes(uint64_t chunk_index) const {
+  const auto writer = chunk_writers_.find(chunk_index);
+  return writer == chunk_writers_.end() ? 0 : writer->second.GetWriteBehindBytes();
+}
+
 std::vector<UnansweredWrite> VolumeWriter::RepeatUnansweredWrites(uint64_t chunk_index) {
   if (!router_.GetFailure().ok()) AbandonWrites();  // `failure_watcher_` may not have run yet.
   const auto writer = chunk_writers_.find(chunk_index);

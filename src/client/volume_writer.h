@@ -32,6 +32,7 @@ class VolumeWriter final : private ChunkWriter::Listener {
   Task<Status> Issue(ByteRange range, Buffer data, WriteOptions options, Duration timeout);
   Task<Status> Retry(RequestId request_id, Duration timeout);
   void DisableWriteCancellation() { may_cancel_writes_ = false; }
+  uint64_t GetWriteBehindBytes(uint64_t chunk_index) const;
   // See ChunkWriter and AbandonedWrite.
   std::vector<UnansweredWrite> RepeatUnansweredWrites(uint64_t chunk_index);
   // See ChunkWriter::HasUnwitnessedWrite.

@@ -1,5 +1,7 @@
 #include "fs/journal_writer.h"
 
+#include <bit>
+
 namespace cleat::cleatfs {
 namespace {
 
@@ -14,6 +16,8 @@ constexpr Duration kDumpSlicePause = 20us;
 constexpr uint64_t kDumpEntryBytes = 64 * kKiB;
 // About 400 changes of names. Small, because all volumes of a disk share its reserve.
 constexpr uint64_t kReserveShareBytes = 128 * kKiB;
+// A twelfth of the smallest reserve of a full disk.
+constexpr uint64_t kMaxReserveDumpBytes = 4 * kMiB;
 
 }  // namespace
 
@@ -117,12 +121,21 @@ bool JournalWriter::IsDumpRequired() const {
          position_.GetRemainingBytes() < GetSuperblock().region_bytes / 8;
 }
 
-// On a full cluster, a dump would use up the reserve that deletions need.
 bool JournalWriter::IsDumpDue() const {
+  if (IsDumpRequired()) return true;
+  if (queue_.HasLackedSpace()) return IsDumpDueOnFullCluster();
   const uint64_t dump_bytes = metadata_.GetDumpBytes();
-  return IsDumpRequired() ||
-         (!queue_.HasLackedSpace() &&
-          position_.used_bytes > dump_bytes + std::max(kMinGenerationBytes, dump_bytes));
+  return position_.used_bytes > dump_bytes + std::max(kMinGenerationBytes, dump_bytes);
+}
+
+// A dump takes from the reserve that deletions need, but the journal then reuses the blocks of its
+// regions. It is due only just after each multiple of an interval, so that few volumes dump as the
+// disks fill up, and so that the entries of earlier writers count.
+bool JournalWriter::IsDumpDueOnFullCluster() const {
+  const uint64_t dump_bytes = metadata_.GetDumpBytes();
+  const uint64_t interval_bytes = 2 * std::bit_ceil(std::max(dump_bytes, kReserveShareBytes));
+  return dump_bytes <= kMaxReserveDumpBytes && position_.used_bytes >= interval_bytes &&
+         position_.used_bytes % interval_bytes < kReserveShareBytes / 2;
 }
 
 Task<Status> JournalWriter::AppendEntry(std::string records) {
@@ -146,8 +159,9 @@ Task<> JournalWriter::WriteDump() {
   MetadataDumper& dumper = dumper_.emplace(metadata_);
   dump_position_ = {.superblock = position_.superblock};
   ++dump_position_.superblock.generation;
+  const bool may_use_reserve = queue_.HasLackedSpace() && IsDumpDueOnFullCluster();
   while (true) {
-    if (queue_.HasLackedSpace() && !IsDumpRequired()) {
+    if (queue_.HasLackedSpace() && !may_use_reserve && !IsDumpRequired()) {
       dumper_.reset();
       co_return;
     }

@@ -66,6 +66,7 @@ class JournalWriter {
   bool CanAppendPendingRecords() const;
   bool IsDumpRequired() const;
   bool IsDumpDue() const;
+  bool IsDumpDueOnFullCluster() const;
   Task<Status> AppendEntry(std::string records);
   Task<Status> WriteEntry(uint64_t volume_offset, Buffer bytes);
   // Writes all but the last entry of the next generation, beside appends to this one.

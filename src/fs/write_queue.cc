@@ -3,17 +3,19 @@
 #include <spdlog/spdlog.h>
 
 #include "base/product_limits.h"
+#include "base/tuning.h"
 
 namespace cleat::cleatfs {
 namespace {
 
 // Small, because a commit's write queues behind these in the connection and in the replicas' logs.
 constexpr size_t kMaxQueuedRequests = 128;
-constexpr uint64_t kMaxQueuedBytes = 16 * kMiB;
+// However little space the disks have. It holds kMaxQueuedRequests pages of a database.
+constexpr uint64_t kMinWriteBehindBytes = 1 * kMiB;
 constexpr uint64_t kReserveFactor = 2;
 constexpr size_t kMaxRequestsWithCommits = 3 * kMaxQueuedRequests;
 // Well below the smallest reserve of a full disk, which must take all of these and the journal.
-constexpr uint64_t kMaxBytesWithCommits = kReserveFactor * kMaxQueuedBytes + 4 * kMiB;
+constexpr uint64_t kMaxBytesWithCommits = kReserveFactor * kMaxWriteBehindBytes + 4 * kMiB;
 constexpr Duration kNoSpaceWarningInterval = 10s;
 // PostgreSQL fills each new WAL segment with zeros, and extends tables with pages of zeros.
 constexpr size_t kMinDiscardedWriteBytes = 4 * kKiB;
@@ -106,9 +108,15 @@ Task<> WriteQueue::RunRequest(RequestList::iterator request, Buffer data, WriteO
   const uint64_t data_bytes = data.size();
   const InodeNumber inode = request->dependents.inode;
   ++request_counts_[inode];
+  const uint64_t chunk_index = request->range.offset / kChunkBytes;
   payload_bytes_ += data_bytes;
+  if (data_bytes != 0) chunk_payload_bytes_[chunk_index] += data_bytes;
   if (failure_.ok()) RecordFailure(co_await SendRequest(request->range, std::move(data), options));
   payload_bytes_ -= data_bytes;
+  if (data_bytes != 0) {
+    chunk_payload_bytes_[chunk_index] -= data_bytes;
+    if (chunk_payload_bytes_[chunk_index] == 0) chunk_payload_bytes_.erase(chunk_index);
+  }
   if (--request_counts_[inode] == 0) request_counts_.erase(inode);
   request->completed.NotifyAll();
   requests_.erase(request);
@@ -180,13 +188,25 @@ Task<Status> WriteQueue::WaitForJournalDependencies() {
 bool WriteQueue::HasCapacity(InodeNumber inode, bool is_commit) const {
   const auto is_below_limits = [this](uint64_t factor) {
     return requests_.size() < factor * kMaxQueuedRequests &&
-           payload_bytes_ < factor * kMaxQueuedBytes;
+           payload_bytes_ < factor * kMaxWriteBehindBytes && IsBelowChunkLimits(factor);
   };
   if (deferred_discard_counts_.contains(inode)) return false;
   if (is_below_limits(1)) return true;
   if (request_counts_.contains(inode)) return false;
   if (!is_commit) return is_below_limits(kReserveFactor);
-  return requests_.size() < kMaxRequestsWithCommits && payload_bytes_ < kMaxBytesWithCommits;
+  return requests_.size() < kMaxRequestsWithCommits && payload_bytes_ < kMaxBytesWithCommits &&
+         IsBelowChunkLimits(kReserveFactor, /*extra_bytes=*/2 * kMinWriteBehindBytes);
+}
+
+bool WriteQueue::IsBelowChunkLimits(uint64_t factor, uint64_t extra_bytes) const {
+  return std::ranges::all_of(chunk_payload_bytes_, [&](const auto& chunk) {
+    const auto [chunk_index, queued_bytes] = chunk;
+    if (queued_bytes < factor * kMinWriteBehindBytes + extra_bytes) return true;
+    const uint64_t limit_bytes = volume_.GetWriteBehindBytes(chunk_index);
+    // The next write, of up to 1 MiB, must fit too.
+    return limit_bytes >= kMaxWriteBehindBytes ||
+           queued_bytes + kMiB <= factor * limit_bytes + extra_bytes;
+  });
 }
 
 void WriteQueue::RecordFailure(const Status& status) {

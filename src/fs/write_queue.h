@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <list>
 #include <set>
 #include <unordered_map>
@@ -54,6 +56,7 @@ class WriteQueue {
   // between. A file that has no incomplete request, such as a commit log, has a reserve, so that it
   // does not wait for other files' bursts. A burst over many files can take all of that, so a
   // small write of a caller that has no other request, which `is_commit` says, has a further one.
+  // Each of the three shrinks with Volume::GetWriteBehindBytes.
   bool HasCapacity(InodeNumber inode, bool is_commit) const;
   Task<> WaitForAnyCompletion() { return capacity_freed_.Wait(); }
 
@@ -77,6 +80,8 @@ class WriteQueue {
 
   using RequestList = std::list<Request>;
 
+  // Whether each chunk's payloads are below `factor` times its limit, plus `extra_bytes`.
+  bool IsBelowChunkLimits(uint64_t factor, uint64_t extra_bytes = 0) const;
   void RecordChange(ByteRange range, const Buffer& data);
   Task<> RunDeferredDiscard(RequestList::iterator discard);
   Task<> RecordChunkIfFull(uint64_t chunk_index);
@@ -100,6 +105,7 @@ class WriteQueue {
   std::set<uint64_t> full_chunk_indexes_;
   RecentWrites recent_writes_;
   uint64_t payload_bytes_ = 0;
+  absl::flat_hash_map<uint64_t, uint64_t> chunk_payload_bytes_;  // By chunk index. Without zeros.
   Condition capacity_freed_;
   Instant next_warning_time_;
   TaskGroup tasks_;

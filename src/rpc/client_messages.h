@@ -30,7 +30,8 @@ struct WriteRequest {
   uint32_t has_snapshot_id = 0;
 };
 
-// Release 0.2.0 sends at most the first field.
+// Release 0.2.0 sends at most the first field. The payload is the uint64_t of
+// Volume::GetWriteBehindBytes, if that is below kMaxWriteBehindBytes. Earlier releases ignore it.
 struct WriteResponse {
   static constexpr bool kIsExtensible = true;
 

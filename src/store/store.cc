@@ -89,6 +89,7 @@ class LocalStore final : public Store {
   bool HasReserveFor(uint64_t payload_bytes) const override {
     return admission_.HasReserveFor(payload_bytes);
   }
+  uint64_t GetAvailableBytes() const override { return admission_.GetAvailableBytes(); }
   bool IsLowOnSpace() const override { return admission_.IsLowOnSpace(); }
   bool IsOutOfSpace() const override { return admission_.IsOutOfSpace(); }
   SpaceShortage GetSpaceShortage() const override { return admission_.GetSpaceShortage(); }

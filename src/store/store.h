@@ -114,6 +114,8 @@ class Store {
   // Whether that reserve can take a record even if no checkpoint ever frees space. Otherwise its
   // append may wait for good, and every later Seal with it.
   virtual bool HasReserveFor(uint64_t payload_bytes) const = 0;
+  // The disk's free space, at most kSpaceSampleLifetime ago. Cheap.
+  virtual uint64_t GetAvailableBytes() const = 0;
   // Whether the disk has too little free space to checkpoint a full log. Cheap.
   virtual bool IsLowOnSpace() const = 0;
   // Whether a checkpoint has lacked space there too. Another payload could then stay in the log for

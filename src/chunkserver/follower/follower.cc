@@ -28,6 +28,13 @@ Floor SelectOffer(const Replica& replica, const Buffer& payload) {
   return terms.offer_beside_damage;
 }
 
+Buffer EncodeStatusTrailer(const StatusTrailer& fields) {
+  const std::string_view bytes = ViewBytes(fields);
+  if (fields.write_behind_bytes < kMaxWriteBehindBytes) return Buffer::CopyFrom(bytes);
+  if (fields.has_queued_record == 0) return EncodeDiskLatency(fields.disk_latency);
+  return Buffer::CopyFrom(bytes.substr(0, offsetof(StatusTrailer, write_behind_bytes)));
+}
+
 }  // namespace
 
 StatusMessage BuildStatus(const Replica& replica, Epoch epoch) {
@@ -369,12 +376,12 @@ void Follower::SendStatus(Channel& channel, Seq durable_seq) {
   status.is_blocked_by_damage = sync_.IsBlockedByDamage();
   // Its prefix may pass the floor before that is durable, and must not count as complete (P1).
   if (floor_task_.IsRunning()) status.is_partial = 1;
-  const Duration disk_latency = replica_.GetContext().store.GetStats().backlog_write_latency;
-  Buffer trailer = HasQueuedRecord()
-                       ? Buffer::CopyFrom(ViewBytes(QueuedRecordTrailer{disk_latency}))
-                       : EncodeDiskLatency(disk_latency);
+  const ShardContext& context = replica_.GetContext();
+  const StatusTrailer fields{.disk_latency = context.store.GetStats().backlog_write_latency,
+                             .has_queued_record = HasQueuedRecord(),
+                             .write_behind_bytes = context.GetWriteBehindBytes()};
   SendNotification(channel, kStatus,
-                   {.body = status, .trailer = std::move(trailer), .is_urgent = true});
+                   {.body = status, .trailer = EncodeStatusTrailer(fields), .is_urgent = true});
 }
 
 }  // namespace cleat

@@ -51,9 +51,10 @@ bool FollowerLink::HandleStatus(const Packet<StatusMessage>& message, Instant no
   const StatusMessage& status = message.body;
   if (status.boot_count < status_.boot_count) return false;
   disk_latency_ = DecodeDiskLatency(message.trailer);
-  std::string_view trailer = message.trailer.view();
-  const auto queued_record = ConsumeStruct<QueuedRecordTrailer>(trailer);
-  has_queued_record_ = queued_record && queued_record->has_queued_record != 0;
+  StatusTrailer fields;
+  message.trailer.view().copy(reinterpret_cast<char*>(&fields), sizeof(fields));
+  has_queued_record_ = fields.has_queued_record != 0;
+  write_behind_bytes_ = fields.write_behind_bytes;
   reported_seq_ = status.contiguous_seq;
   const StatusMessage previous = std::exchange(status_, status);
   if (status.boot_count == previous.boot_count) {

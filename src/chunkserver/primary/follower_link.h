@@ -58,9 +58,10 @@ class FollowerLink {
   uint64_t CountSentBytes() const;
   Duration GetProbeLatency() const { return lanes_->GetProbeLatency(); }
   void RecordProbeLatency(Duration latency) const { lanes_->RecordProbeLatency(latency); }
-  // As of the latest status.
+  // These two are as of the latest status.
   Duration GetDiskLatency() const { return disk_latency_; }
-  // Whether it is responsive, and its latest status had a QueuedRecordTrailer.
+  uint64_t GetWriteBehindBytes() const { return write_behind_bytes_; }
+  // Whether it is responsive, and its latest status had StatusTrailer::has_queued_record.
   bool HasQueuedRecord(Instant now) const { return has_queued_record_ && IsResponsive(now); }
   // It needs the records after this seq.
   Seq GetNeededSeq() const { return needed_seq_; }
@@ -115,6 +116,7 @@ class FollowerLink {
   std::shared_ptr<MonitoredLanes> lanes_;
   StatusMessage status_;
   Duration disk_latency_{};
+  uint64_t write_behind_bytes_ = kMaxWriteBehindBytes;
   bool has_queued_record_ = false;
   FollowerProgress progress_;
   uint64_t repair_step_count_ = 0;  // At the last Poll.

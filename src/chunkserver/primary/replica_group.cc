@@ -111,6 +111,18 @@ bool ReplicaGroup::HasSpace(Instant now) const {
   return low_count == 0 || kReplicaCount - low_count - absent_count >= kQuorumSize;
 }
 
+uint64_t ReplicaGroup::GetWriteBehindBytes(Instant now) const {
+  std::array<uint64_t, kReplicaCount> limits = {replica_.GetContext().GetWriteBehindBytes(),
+                                                GetVoters()[0]->GetWriteBehindBytes(),
+                                                GetVoters()[1]->GetWriteBehindBytes()};
+  const uint64_t lowest = std::ranges::min(limits);
+  for (size_t index = 1; index < kReplicaCount; ++index) {
+    if (!GetVoters()[index - 1]->IsResponsive(now)) limits[index] = lowest;
+  }
+  std::ranges::sort(limits, std::greater());
+  return limits[kQuorumSize - 1];
+}
+
 bool ReplicaGroup::HasLogSpaceFor(const RecordHeader& header, Instant now) const {
   const auto admits = [&](const Link& voter) {
     return AdmitsRecord(SpaceShortage{voter->GetStatus().is_low_on_space}, header);

@@ -43,6 +43,8 @@ class ReplicaGroup {
   bool IsReplicatedThrough(Seq seq) const;
   // Whether a quorum, counting this replica, has disk space for more writes.
   bool HasSpace(Instant now) const;
+  // The highest limit for a WriteResponse that a quorum of responsive members permits.
+  uint64_t GetWriteBehindBytes(Instant now) const;
   // Whether no SpaceShortage keeps a quorum, counting this replica, from logging `header`.
   bool HasLogSpaceFor(const RecordHeader& header, Instant now) const;
   // Returns null unless exactly one voter is low on space.

@@ -52,10 +52,15 @@ void ServingPrimary::Submit(Submission&& submission, ClientReply reply) {
                         reply = std::move(reply)](const Result<Acknowledgment>& result) mutable {
     if (!result.ok()) return reply.SendStatus(result.status());
     // Only the other requests are subject to the client's congestion window.
+    const Instant now = context_.Now();
     const Duration latency =
-        reply.RequestsPriority() ? Duration() : group_.GetQuorumDiskLatency(context_.Now());
+        reply.RequestsPriority() ? Duration() : group_.GetQuorumDiskLatency(now);
+    const uint64_t limit_bytes = group_.GetWriteBehindBytes(now);
     reply.SendResponse(Packet<WriteResponse>{
-        .body = {latency, result->epoch, result->seq, result->prefix_seq}, .is_urgent = true});
+        .body = {latency, result->epoch, result->seq, result->prefix_seq},
+        .payload = limit_bytes < kMaxWriteBehindBytes ? Buffer::CopyFrom(ViewBytes(limit_bytes))
+                                                      : Buffer(),
+        .is_urgent = true});
   };
   sequencer_.Submit(std::move(submission));
 }

@@ -83,6 +83,13 @@ struct ShardContext {
     }
     return now < store_progress_time + kStallTimeout && !is_disk_stalled;
   }
+  // This disk's limit for a WriteResponse. A file system can queue twice that, and the
+  // other half of the free space is for the journals and for the age of this answer.
+  uint64_t GetWriteBehindBytes() const {
+    const uint64_t share_bytes =
+        store.GetAvailableBytes() / std::max<size_t>(volumes.GetVolumeCount(), 1);
+    return std::min(share_bytes / 4, kMaxWriteBehindBytes);
+  }
   // Fails with kUnavailable if the log has room for foreground records only.
   Status CheckLogHeadroom() const {
     const Status status = store.CheckCapacity(max_payload_bytes / 2, /*extends_prefix=*/true);

@@ -28,6 +28,7 @@ struct ShardVolume {
 class VolumeTable {
  public:
   // The last user removes the volume.
+  size_t GetVolumeCount() const { return volumes_.size(); }
   std::shared_ptr<ShardVolume> GetVolume(VolumeId id) {
     std::weak_ptr<ShardVolume>& entry = volumes_[id];
     std::shared_ptr<ShardVolume> volume = entry.lock();

@@ -58,6 +58,9 @@ class MeasuredVolume final : public Volume {
   uint64_t GetMaxWriteBytes() const override { return volume_->GetMaxWriteBytes(); }
   RequestId GetNextRequestId() const override { return volume_->GetNextRequestId(); }
   void DisableWriteCancellation() override { volume_->DisableWriteCancellation(); }
+  uint64_t GetWriteBehindBytes(uint64_t chunk_index) const override {
+    return volume_->GetWriteBehindBytes(chunk_index);
+  }
   Task<bool> IsChunkFull(uint64_t chunk_index) override {
     return volume_->IsChunkFull(chunk_index);
   }

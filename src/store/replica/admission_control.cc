@@ -127,6 +127,11 @@ SpaceShortage AdmissionControl::GetSpaceShortage() const {
 }
 
 bool AdmissionControl::IsLowOnSpace() const {
+  const uint64_t available_bytes = GetAvailableBytes();  // Also updates `low_space_bytes_`.
+  return available_bytes < low_space_bytes_;
+}
+
+uint64_t AdmissionControl::GetAvailableBytes() const {
   const Instant now = images_.clock.Now();
   const uint64_t capacity_bytes = log_.GetLimits().capacity_bytes;
   if (!space_sample_time_ || now - *space_sample_time_ >= kSpaceSampleLifetime ||
@@ -135,12 +140,12 @@ bool AdmissionControl::IsLowOnSpace() const {
     if (space.ok()) {
       low_space_bytes_ =
           std::max(capacity_bytes, std::min(kMinLowSpaceBytes, space->total_bytes / 6));
-      is_low_on_space_ = space->available_bytes < low_space_bytes_;
+      available_bytes_ = space->available_bytes;
     }
     space_sample_written_bytes_ = images_.written_bytes;
     space_sample_time_ = now;
   }
-  return is_low_on_space_;
+  return available_bytes_;
 }
 
 }  // namespace cleat

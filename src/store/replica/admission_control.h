@@ -27,6 +27,7 @@ class AdmissionControl {
   bool IsOutOfSpace() const { return scheduler_.LacksSpace() && IsLowOnSpace(); }
   SpaceShortage GetSpaceShortage() const;
   uint64_t GetLowSpaceBytes() const { return low_space_bytes_; }
+  uint64_t GetAvailableBytes() const;
 
  private:
   uint64_t GetRecordCharge(uint64_t payload_bytes) const {
@@ -48,7 +49,7 @@ class AdmissionControl {
   mutable std::optional<Instant> space_sample_time_;
   mutable uint64_t space_sample_written_bytes_ = 0;
   mutable uint64_t low_space_bytes_ = log_.GetLimits().capacity_bytes;
-  mutable bool is_low_on_space_ = false;
+  mutable uint64_t available_bytes_ = UINT64_MAX;
 };
 
 }  // namespace cleat

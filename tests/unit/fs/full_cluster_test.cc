@@ -107,5 +107,74 @@ TEST_F(FullClusterTest, AcceptsFirstChangeAfterSpaceIsFreed) {
   EXPECT_EQ(system_.ReadFile(writer_, file_), "changed!");
 }
 
+// K1077. Counts the blocks of the journal's regions that were ever written.
+class JournalGrowthTest : public testing::Test {
+ protected:
+  void RestartWriterOnFullCluster() {
+    system_.storage.reports_full = true;
+    system_.RestartWriter();
+    system_.scheduler.RunUntilDone(system_.writer->FindFullChunks());
+  }
+
+  uint64_t CountJournalBytes() {
+    const std::string_view regions(system_.storage.bytes.data(),
+                                   system_.GetSuperblock().GetDataOffset());
+    uint64_t byte_count = 0;
+    for (uint64_t offset = 0; offset < regions.size(); offset += 4 * kKiB) {
+      const bool is_hole = regions.substr(offset, 4 * kKiB).find_first_not_of('\0') == regions.npos;
+      byte_count += is_hole ? 0 : 4 * kKiB;
+    }
+    return byte_count;
+  }
+
+  void CheckSyncedHolePunches() {
+    RestartWriterOnFullCluster();
+    const uint64_t initial_bytes = CountJournalBytes();
+    for (int index = 0; index < 20'000; ++index) {
+      ASSERT_EQ(system_.Run(system_.writer->PunchHole(file_, {0, 2})), 0);
+      ASSERT_EQ(system_.Run(system_.writer->SyncWithTimes(file_)), 0);
+    }
+    EXPECT_LT(CountJournalBytes() - initial_bytes, kMiB) << "the journal uses up the reserve";
+    system_.RestartWriter();
+    EXPECT_EQ(system_.ReadFile(*system_.writer, file_), std::string("\0\0ntents", 8));
+  }
+
+  void CreateLongLinks(int count) {
+    for (int index = 0; index < count; ++index) {
+      const NewInode link{.mode = S_IFLNK, .symlink_target = std::string(4000, 't')};
+      ASSERT_EQ(system_.Run(system_.writer->Create({kRootInode, std::to_string(index)}, link)), 0);
+    }
+    ASSERT_TRUE(system_.Run(system_.writer->SyncAll()).ok());
+  }
+
+  TestFileSystem system_{/*seed=*/1, /*volume_bytes=*/36 * kMiB, /*region_bytes=*/16 * kMiB};
+  const InodeNumber file_ = system_.CreateFile("file", "contents");
+};
+
+TEST_F(JournalGrowthTest, SyncedHolePunchesReuseTheRegions) { CheckSyncedHolePunches(); }
+
+TEST_F(JournalGrowthTest, SuccessiveWritersReuseTheRegions) {
+  CreateLongLinks(20);
+  int64_t access_time_ns = 0;
+  for (int writer_index = 0; writer_index < 20; ++writer_index) {
+    RestartWriterOnFullCluster();
+    ASSERT_TRUE(writer_index == 0 ||
+                system_.writer->GetMetadata().GetInode(file_).attributes.access_time_ns ==
+                    access_time_ns - 1);
+    while (system_.Run(system_.writer->ChangeAttributes(
+               file_, {.access_time_ns = ++access_time_ns})) == 0) {
+      ASSERT_LT(access_time_ns, 100'000);
+      ASSERT_TRUE(system_.Run(system_.writer->SyncAll()).ok());
+    }
+  }
+  EXPECT_LT(CountJournalBytes(), kMiB);
+}
+
+// tests/simulation/open_bugs.txt runs it as an expected failure.
+TEST_F(JournalGrowthTest, DISABLED_SyncedHolePunchesBesideLargeMetadata) {
+  CreateLongLinks(1100);
+  CheckSyncedHolePunches();
+}
+
 }  // namespace
 }  // namespace cleat::cleatfs
