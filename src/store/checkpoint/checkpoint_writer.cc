@@ -40,6 +40,13 @@ Task<> RenewCachedPayloads(const ExtentMap& overlay, Log& log, ImageUpdate& upda
   }
 }
 
+// Other checkpoints share the free space.
+uint64_t ChooseStepBlockCount(Disk& disk) {
+  constexpr uint64_t kMinStepBlockCount = 64;
+  const Result<DiskSpace> space = disk.GetSpace();
+  return std::max(kMinStepBlockCount, space.ok() ? space->available_bytes / kBlockBytes / 4 : 0);
+}
+
 }  // namespace
 
 CheckpointWriter::CheckpointWriter(const ReplicaParts& parts, SlotReclaimer& reclaimer,
@@ -118,18 +125,7 @@ Task<Status> CheckpointWriter::WriteCheckpoint(Seq limit_seq, uint64_t max_charg
   Status status;
   if (!overlay->extents.IsEmpty()) {
     image_.SetApplying(overlay, checkpoint.seq);
-    status = co_await image_.BeginUpdate(update, /*is_requested=*/false);
-    co_await update.WaitForSlice();  // One log write resumes all checkpoints of a round.
-    if (context_.log.IsCacheNearlyFull())
-      co_await RenewCachedPayloads(overlay->extents, context_.log, update);
-    // A damaged record becomes damaged blocks, which can be repaired.
-    const ChunkView view = image_.MakeView(overlay->extents, {WorkClass::kCheckpoint});
-    if (status.ok())
-      status = co_await ApplyOverlay(view, update, context_.scheduler.GetSubmissionLock());
-    if (status.ok()) status = co_await update.Commit();
-    if (status.ok()) co_await context_.scheduler.WaitForRound();
-    status = image_.FinishUpdate(update, status,
-                                 ListOverwrittenRanges(overlay->extents, damage_.GetRanges()));
+    status = co_await UpdateImage(overlay->extents, update, is_retry);
   }
   if (status.ok()) {
     auto table_file = co_await StoreRequestTable(checkpoint);
@@ -144,6 +140,34 @@ Task<Status> CheckpointWriter::WriteCheckpoint(Seq limit_seq, uint64_t max_charg
     if (!overlay->extents.IsEmpty()) co_await update.WaitForSlice();
   }
   co_return status;
+}
+
+// A partly covered block has two slots until the commit. So a retry commits in steps that fit the
+// free space, and each step frees the slots that the next one takes.
+Task<Status> CheckpointWriter::UpdateImage(const ExtentMap& overlay, ImageUpdate& update,
+                                           bool is_retry) {
+  for (uint64_t offset = 0; offset < kChunkBytes;) {
+    Status status = co_await image_.BeginUpdate(update, /*is_requested=*/false);
+    co_await update.WaitForSlice();  // One log write resumes all checkpoints of a round.
+    if (offset == 0 && context_.log.IsCacheNearlyFull())
+      co_await RenewCachedPayloads(overlay, context_.log, update);
+    // A damaged record becomes damaged blocks, which can be repaired.
+    const ChunkView view = image_.MakeView(overlay, {WorkClass::kCheckpoint});
+    if (status.ok()) {
+      const uint64_t block_count =
+          is_retry ? ChooseStepBlockCount(context_.images.disk) : UINT64_MAX;
+      const Result<uint64_t> end = co_await ApplyOverlay(
+          view, update, context_.scheduler.GetSubmissionLock(), offset, block_count);
+      status = end.status();
+      if (end.ok()) offset = *end;
+    }
+    if (status.ok()) status = co_await update.Commit();
+    if (status.ok()) co_await context_.scheduler.WaitForRound();
+    std::vector<ByteRange> written;
+    if (offset == kChunkBytes) written = ListOverwrittenRanges(overlay, damage_.GetRanges());
+    CLEAT_CO_RETURN_IF_ERROR(image_.FinishUpdate(update, status, written));
+  }
+  co_return Status();
 }
 
 Task<Checkpoint> CheckpointWriter::CollectRecords(uint64_t max_charge, Seq min_seq, Seq limit_seq,

@@ -51,6 +51,7 @@ class CheckpointWriter {
   Task<Status> SaveWithRequestTable(std::shared_ptr<OverflowFile> table_file, bool is_requested);
   // Raises `frozen_id` to just below the next live snapshot, so that no checkpoint stops earlier.
   void SkipDeletedCuts();
+  Task<Status> UpdateImage(const ExtentMap& overlay, ImageUpdate& update, bool is_retry);
   Task<Checkpoint> CollectRecords(uint64_t max_charge, Seq min_seq, Seq limit_seq,
                                   CheckpointOverlay& overlay, ImageUpdate& update);
 

@@ -67,17 +67,25 @@ Task<Status> ApplyDataRun(const ChunkView& view, ImageUpdate& update, OverlayRun
 
 }  // namespace
 
-Task<Status> ApplyOverlay(const ChunkView& view, ImageUpdate& update, Semaphore& submission_lock) {
+Task<Result<uint64_t>> ApplyOverlay(const ChunkView& view, ImageUpdate& update,
+                                    Semaphore& submission_lock, uint64_t offset,
+                                    uint64_t max_merged_block_count) {
+  CLEAT_CHECK(max_merged_block_count > 0);
+  uint64_t end = kChunkBytes;
+  uint64_t merged_block_count = 0;
   std::vector<OverlayRun> data_runs;
   size_t run_count = 0;
   TaskWindow punches;
   Status status;
-  for (auto run = view.FindOverlayRun(0); run && status.ok();
+  for (auto run = view.FindOverlayRun(offset);
+       run && status.ok() && (offset == 0 || end == kChunkBytes);
        run = view.FindOverlayRun(run->range.end())) {
     if (++run_count % kItemsPerSlice == 0) co_await update.WaitForSlice();
     if (run->has_data) {
-      data_runs.push_back(*run);
-    } else {
+      if (!run->is_covered && merged_block_count++ == max_merged_block_count)
+        end = run->range.offset;
+      if (run->range.offset < end) data_runs.push_back(*run);
+    } else if (offset == 0) {
       status = co_await update.DiscardBlocks(run->range, run->seq, &punches);
     }
   }
@@ -95,7 +103,8 @@ Task<Status> ApplyOverlay(const ChunkView& view, ImageUpdate& update, Semaphore&
                                [&] { return ApplyDataRun(view, update, run); });
     }
   }
-  co_return co_await writes.Drain();
+  CLEAT_CO_RETURN_IF_ERROR(co_await writes.Drain());
+  co_return end;
 }
 
 }  // namespace cleat

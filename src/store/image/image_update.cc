@@ -96,6 +96,7 @@ Status ImageUpdate::FailOnReadError(ByteRange range) {
 Task<Status> ImageUpdate::Begin() {
   if (!image_.HasContents() && written_spans_.GetPages().none() && discarded_pages_.none())
     co_return Status();
+  page_permit_ = {};
   page_permit_ = co_await image_.context_.pinned_pages.Acquire(
       (written_spans_.GetPages() | discarded_pages_).count());
   auto file = co_await image_.OpenFile(OpenMode::kCreate);
@@ -475,8 +476,8 @@ Task<Status> ImageUpdate::Commit() {
     image_.upgraded_page_count_ = *upgrade_end_index_;
     image_.summary_.has_version1_pages = *upgrade_end_index_ < kTablePageCount;
   }
-  image_.summary_.allocated_bytes += added_block_count_ * kBlockBytes;
-  if (needs_recount_) CLEAT_CO_RETURN_IF_ERROR(co_await RecountBlocks());
+  image_.summary_.allocated_bytes += std::exchange(added_block_count_, 0) * kBlockBytes;
+  if (std::exchange(needs_recount_, false)) CLEAT_CO_RETURN_IF_ERROR(co_await RecountBlocks());
   image_.was_interrupted_ = false;
   co_return co_await FreeOldSlots();
 }
@@ -529,6 +530,8 @@ Task<Status> ImageUpdate::FreeOldSlots() {
       co_await Schedule(punches, 0, [&] { return FreeSlot(*file_, file_range); });
     }
   }
+  old_primary_slots_.clear();
+  old_alternate_slots_.clear();
   co_return co_await punches.Drain();
 }
 

@@ -27,6 +27,7 @@ enum class UpdateMode : uint8_t {
 
 // One set of changes to an image, at most one at a time. Call Begin, then any of the changes, which
 // may run concurrently and touch each block at most once, and then Commit, or Abort after an error.
+// After a Commit, Begin starts a further set with the same declarations.
 // Ranges are block-aligned. kNoSpace and kUnavailable may be retried with a new update; any other
 // error is a failed disk. Every returned Task must be awaited.
 class ImageUpdate {

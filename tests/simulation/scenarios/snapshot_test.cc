@@ -423,41 +423,57 @@ TEST_F(ImportGuardTest, GuardSurvivesAForcedRecovery) {
 }
 
 // K1062. The parameter selects whether the primary's disk is full too.
-class DiscardFloodTest : public ScenarioTest, public testing::WithParamInterface<bool> {};
+class DiscardFloodTest : public ScenarioTest, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr size_t kCellCount = 1024;
+  static constexpr size_t kSnapshotCellCount = 512;
+
+  void SetUp() override {
+    StartCluster({.store = {.log_bytes = kMiB}}, kCellCount, 16 * kKiB);
+    volume->may_run_out_of_space = true;
+    snapshots.emplace(*cluster, *volume);
+    writer = &OpenClient(AccessMode::kWriter);
+    for (size_t cell = 0; cell < kSnapshotCellCount; cell += 8) {
+      ASSERT_TRUE(IsOk(cluster->RunTask(writer->Write({cell, cell + 8}))));
+    }
+    id = *cluster->RunTask(snapshots->CreateSnapshot());
+    simulation.RunFor(5s);
+    full_nodes = GetParam() ? FindMembers() : FindBackups();
+    for (Node* node : full_nodes) {
+      SimulatedDrive& drive = node->machine.GetDrive();
+      drive.GetOptions().capacity_bytes = drive.GetUsedBytes();
+    }
+    Status status;
+    for (size_t count = 0; status.ok(); ++count) {
+      ASSERT_LT(count, 20'000);
+      const size_t cell = count % kSnapshotCellCount;
+      status = cluster->RunTask(writer->Discard({cell, cell + 1}));
+    }
+    EXPECT_EQ(status.code(), StatusCode::kNoSpace);
+  }
+
+  std::optional<SnapshotWorkload> snapshots;
+  SnapshotId id = 0;
+  RecordedClient* writer = nullptr;
+  std::vector<Node*> full_nodes;
+};
 
 TEST_P(DiscardFloodTest, LeavesLogSpaceForALargeDiscardAnOpenAndADeletion) {
-  constexpr size_t kCellCount = 1024;
-  constexpr size_t kSnapshotCellCount = 512;
-  StartCluster({.store = {.log_bytes = kMiB}}, kCellCount, 16 * kKiB);
-  volume->may_run_out_of_space = true;
-  SnapshotWorkload snapshots(*cluster, *volume);
-  RecordedClient& writer = OpenClient(AccessMode::kWriter);
-  for (size_t cell = 0; cell < kSnapshotCellCount; cell += 8) {
-    ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write({cell, cell + 8}))));
-  }
-  const SnapshotId id = *cluster->RunTask(snapshots.CreateSnapshot());
-  simulation.RunFor(5s);
-  const std::vector<Node*> full_nodes = GetParam() ? FindMembers() : FindBackups();
-  for (Node* node : full_nodes) {
-    SimulatedDrive& drive = node->machine.GetDrive();
-    drive.GetOptions().capacity_bytes = drive.GetUsedBytes();
-  }
-  Status status;
-  for (size_t count = 0; status.ok(); ++count) {
-    ASSERT_LT(count, 20'000);
-    const size_t cell = count % kSnapshotCellCount;
-    status = cluster->RunTask(writer.Discard({cell, cell + 1}));
-  }
-  EXPECT_EQ(status.code(), StatusCode::kNoSpace);
   RecordedClient& next_writer = OpenClient(AccessMode::kWriter);
   EXPECT_TRUE(IsOk(cluster->RunTask(next_writer.Discard({0, kSnapshotCellCount}))));
-  ASSERT_TRUE(IsOk(cluster->RunTask(snapshots.DeleteSnapshot(id))));
+  ASSERT_TRUE(IsOk(cluster->RunTask(snapshots->DeleteSnapshot(id))));
   simulation.RunFor(30s);
   for (Node* node : full_nodes) {
     SimulatedDrive& drive = node->machine.GetDrive();
     EXPECT_GT(drive.GetOptions().capacity_bytes - drive.GetUsedBytes(), 7 * kMiB);
   }
   EXPECT_TRUE(IsOk(cluster->RunTask(next_writer.Write({0, 1}))));
+}
+
+// ../open_bugs.txt runs it as an expected failure.
+TEST_P(DiscardFloodTest, DISABLED_LargeDiscardPassesTheRefusedOnesOfItsHandle) {
+  EXPECT_TRUE(IsOk(cluster->RunTask(writer->Discard({0, kSnapshotCellCount}))))
+      << "the large discard needs a new open";
 }
 
 INSTANTIATE_TEST_SUITE_P(FullPrimary, DiscardFloodTest, testing::Bool());

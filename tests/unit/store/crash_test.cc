@@ -40,6 +40,77 @@ class CrashTest : public StoreFixture {
   const std::string block_ = MakeBytes(1, kBlockBytes);
 };
 
+// K1062. The disk has space for the second slots of 80 of the 256 partly covered blocks.
+class SteppedCheckpointTest : public StoreFixture, public testing::WithParamInterface<int> {
+ protected:
+  static constexpr uint64_t kDataBytes = 3 * kMiB;
+
+  void SetFreeBlockCount(uint64_t block_count) {
+    SimulatedDrive& drive = store_.GetDrive();
+    drive.GetOptions().capacity_bytes = drive.GetUsedBytes() + block_count * kBlockBytes;
+  }
+
+  // A first attempt would take that space for arbitrary blocks.
+  void FreeSpaceAfterFailedCheckpoint() {
+    SetFreeBlockCount(0);
+    replica_->GetCheckpointer().SetStableSeq(last_seq_);
+    simulation_.RunFor(2s);
+    SetFreeBlockCount(80);
+  }
+
+  void ChangeBlocksOnFullDisk() {
+    for (uint64_t offset = 0; offset < kDataBytes; offset += kMiB) {
+      Write(offset, std::string_view(expected_).substr(offset, kMiB));
+      RunCheckpoint();
+    }
+    SetFreeBlockCount(0);
+    for (uint64_t offset = 0; offset < kDataBytes; offset += 3 * kBlockBytes) {
+      const bool has_whole_block = offset % (64 * kBlockBytes) == 0;
+      const std::string bytes = MakeBytes(offset, has_whole_block ? kBlockBytes + 100 : 100);
+      Write(offset, bytes);
+      expected_.replace(offset, bytes.size(), bytes);
+    }
+    Discard({kDataBytes - kBlockBytes, kBlockBytes});
+    expected_.replace(kDataBytes - kBlockBytes, kBlockBytes, kBlockBytes, '\0');
+    FreeSpaceAfterFailedCheckpoint();
+  }
+
+  void CheckCheckpointAndContents() {
+    simulation_.RunFor(5s);
+    EXPECT_EQ(replica_->GetState().checkpoint_seq, last_seq_);
+    Restart();
+    EXPECT_TRUE(replica_->GetState().damage.IsEmpty());
+    EXPECT_TRUE(Read({0, kDataBytes}) == expected_);
+    EXPECT_EQ(replica_->GetState().allocated_bytes, kDataBytes - kBlockBytes);
+  }
+
+  std::string expected_ = MakeBytes(1, kDataBytes);
+};
+
+// The parameter is the number of image syncs before a loss of power.
+TEST_P(SteppedCheckpointTest, KeepsEveryByteAcrossALossOfPower) {
+  ChangeBlocksOnFullDisk();
+  int sync_count = 0;
+  store_.GetDrive().SetFilter([&](const DiskOperation& operation) {
+    return operation.type == DiskOperationType::kSync && operation.file_name.ends_with(".image") &&
+           sync_count++ == GetParam();
+  });
+  simulation_.RunFor(5s);
+  store_.GetDrive().SetFilter(nullptr);
+  ASSERT_GT(sync_count, GetParam());
+  Restart();
+  FreeSpaceAfterFailedCheckpoint();
+  EXPECT_TRUE(Read({0, kDataBytes}) == expected_);
+  CheckCheckpointAndContents();
+}
+
+TEST_F(SteppedCheckpointTest, NeedsNoSpaceForAllSecondSlotsAtOnce) {
+  ChangeBlocksOnFullDisk();
+  CheckCheckpointAndContents();
+}
+
+INSTANTIATE_TEST_SUITE_P(SyncCounts, SteppedCheckpointTest, testing::Range(0, 9));
+
 TEST_F(CrashTest, InterruptedCheckpointIsRepeatedWhole) {
   Write(0, MakeBytes(0, kBlockBytes));
   RunCheckpoint();

@@ -597,8 +597,8 @@ TEST_F(LayerTest, DigestRewritesBothCopiesOfSummary) {
   EXPECT_TRUE(Read({0, kMiB}) == old_bytes_);
 }
 
-// K1062. Checkpoints of 64 records would each fit the space that the last discard frees.
-TEST_F(LayerTest, DISABLED_PartialDiscardsDelayNoCheckpointOfAFullDisk) {
+// K1062. The last discard frees the space for half of the second slots.
+TEST_F(LayerTest, PartialDiscardsDelayNoCheckpointOfAFullDisk) {
   Write(0, old_bytes_);
   Write(kGiB, new_bytes_.substr(0, kMiB / 2));
   RunCheckpoint();
