@@ -24,6 +24,9 @@ Two more were examined later, and not built:
 | The writer omits a write whose attempts reached no serving primary | It cannot prove that. The transport does not say whether a dropped message was sent, `not primary` also answers admitted writes, and the attempt that the merging primary holds has no answer yet. Each needs a new message or field, an error in any of them loses a write that was read, and the writes in flight at the crash would still block the merge |
 | Refuse a write that exceeds the size limits of both members | A seal reply has no limit. And if one of the two could store it, a merge that accepts it could be followed by one that refuses it, so that case would have to wait for the third member. Accepting it is harmless: `MergeAppliesAWriteThatExceedsTheLimitOfTheLogs` shows it applied on all three members |
 
+[The limit on a mount's queue](k1075-queued-writes-on-full-disks.md) would bound these writes, but was not extended to other clients. They would need it for all chunks of a disk together, and one write can have 32 MiB.
+On a disk with no free space, even one write for each chunk can exceed the log.
+
 **Left to try.** The start could log only the ranges of the writes, and refuse reads of these until the payloads are stored. That changes the log's format.
 
 **Test.** `test_full_disks_block_witnessed_merge`, an expected failure.

@@ -15,6 +15,8 @@ acknowledged, so they cannot be dropped, and their second copy has no space. The
 
 Reads stopped too, because the primary released its epoch after 3 s, and the full backup could start no other. It now keeps the epoch. A discard still cannot become stable, and a failover still waits.
 
+[The limit on a mount's queue](k1075-queued-writes-on-full-disks.md) does not help: 6 of the test's 10 variants fail with it. It follows the free space, which here disappears at once, and binds only file systems.
+
 **Rejected.** Limiting the writes in flight: one record can exceed the log's reserve, and all primaries share that reserve. Starting without the payloads would serve reads of writes that only one disk has.
 
 **Tests.** `FullBackupTest`, `FillingBackupTest.PrimaryKeepsServingReads`, and the expected failure `expected_failure_K228_full_backup`.
