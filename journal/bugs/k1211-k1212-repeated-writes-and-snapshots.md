@@ -20,4 +20,4 @@ The other outcomes of a repeated write, such as a missing dependency, show that 
 **Cost.** That wait also occurs without a rollback ([K651](k651-wait-for-a-dead-writer.md)). It takes a member that is down, another that has crashed, and an unanswered write that a cut has passed on both others. If the member is lost, only a forced recovery ends it.
 A report has one more number for each write.
 
-**Tests.** Both of `WriteBeforeCutTest`, and three of `LogExtensionTest`.
+**Tests.** Both of `WriteBeforeCutTest` fail without the IDs in the report. `LogExtensionTest` has K1212 and the limit. The two original tests pass; they depend on sleeps, and are not in the repository.

@@ -12,6 +12,9 @@ The returning member's copy repeated until the block was overwritten.
 **Rejected, without being built.** Giving the bytes up loses an acknowledged write. Keeping them unproven can serve stale data. The table entry has no room for a checksum beside the generation,
 without which a lost write cannot be told from an interrupted one.
 
+**Why no rule ends it.** Take two histories. In the first, the others only write the next block. In the second, they also write those 512 bytes again before they lose both slots.
+The shared `seq` and the lost checksums are equal in both, and so is the returning member's disk. Keeping its bytes is a stale read in the second, and dropping them loses the last copy in the first. Only a `seq` for each block, or a third checksum, would tell them apart, and either changes the image format.
+
 **Test.** `test_last_fragments_block_catch_up` is expected to fail.
 
 **A wider case.** An independent test with random damage (model-run) showed the same wait for an undamaged member, in two of three runs: the block had been

@@ -30,10 +30,21 @@ unanswered write, which had the payload, nor a damaged member, a restore or a co
 it accepts any error on any chunk, and should open a new writer first instead.
 
 **The argument is narrower than the wait.** A later independent test (model-run) showed it on real processes with A killed 45 s earlier, every write since acknowledged by B and C, and only B's process restarted. No history then has a write on A alone beside B.
-`test_chunk_waits_for_member_that_exited_earlier` is the expected failure. Two fixes are left to try, and neither was attempted:
+`test_chunk_waits_for_member_that_exited_earlier` is the expected failure.
 
-- Record once, durably, that A is excluded, as by an epoch that A may not start until that record is cleared. Every acknowledgment then needs C. A new epoch alone does not suffice, because A may start it unseen. It costs two transactions for each chunk and outage.
-- Keep B's log position in shared memory, which survives the crash of a process and no rollback changes.
+**An attempt in the model.** A copy of `spec/rollback.pml` let the leader hear of A's exit (L6), and kept A silent until it registered again. It then allowed a merge of B and C without a writer under three rules:
+
+| A has exited, has not registered since, and | Result |
+| --- | --- |
+| Nothing else | Loses an acknowledged write: A and B may have committed it just before the exit |
+| Two epochs have been granted since | The same, if nobody has started them |
+| B or C has started a later epoch than that of the exit | No violation in 6,559,123 states |
+
+The third rule is safe, but it was not built. It ends this wait only if the leader changes the epoch of every chunk of a node whose process exits, at once, while those chunks have two members.
+That adds a transaction and a merge for each chunk to every crash and restart of a backup, and the knowledge ends with the leader. A power loss gives no exit report at all.
+
+Two other designs were not tried. The primary could tell C that it has stopped counting A, and count A again only once C has confirmed that. C would then be a witness like the last primary, but A's return would need C or a new epoch.
+Or B could keep its log position in shared memory, which survives the crash of a process and no rollback changes.
 
 **The other waits.** The simulator no longer has that excuse.
 
@@ -41,6 +52,8 @@ it accepts any error on any chunk, and should open a new writer first instead.
 | --- | --- |
 | A close with an unanswered write | Narrowed from every chunk of the volume to the chunks with such a write. For those, the two histories are "committed, read and rolled back" and "never arrived". They differ only if the close stores the payloads, which can be far larger than a transaction of etcd. Not built |
 | A fenced writer with one | Removed while it stays open: it [repeats the write](k875-fenced-writer-with-unanswered-write.md) |
+| A cancelled write with an unanswered attempt | Removed, unless the merged logs have a gap: the writer [repeats it](k1250-cancelled-write-ends-witness.md) |
+| A gap before a snapshot's cut, with an unanswered write | Added, because the snapshot [could lack a write that was read](k1211-k1212-repeated-writes-and-snapshots.md) |
 | After a restore | The two histories differ in a writer that opened after the backup, wrote and died. The restored record does not list it, so this is the dead writer's case |
 | A copied directory | Since K320's fix, a running writer would suffice for the writes. A copy can also lack markers that the leader has not heard of, and is far likelier than a rollback in place. Not attempted |
 | A damaged member | Kept by choice, as above |

@@ -6,7 +6,7 @@ namespace cleat {
 
 UnansweredWrite AbandonedWrite::RepeatWrite() {
   if (!std::exchange(is_started_, true)) {
-    CLEAT_COVER("fenced_writer_repeated_write");
+    CLEAT_COVER("abandoned_write_repeated");
     router_.StartCallDespiteFailure(*this, request_.chunk.index, {payload_.size()});
   }
   ResendCall();

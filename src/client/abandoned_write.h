@@ -5,9 +5,9 @@
 
 namespace cleat {
 
-// A write or a discard that had no answer when its writer was fenced. A reader may have seen it, so
-// the writer is a witness only if it can repeat it (M5). A chunk that lacks the successor's fence
-// then takes it for a delayed copy. Not thread-safe.
+// A write or a discard that had no answer when it was cancelled or its writer was fenced. A reader
+// may have seen it, so the writer is a witness only if it can repeat it (M5). A chunk that lacks a
+// later request or the successor's fence then takes it for a delayed copy. Not thread-safe.
 class AbandonedWrite final : public PrimaryCall {
  public:
   AbandonedWrite(Router& router, const WriteRequest& request, Buffer payload,

@@ -14,21 +14,28 @@ namespace {
 constexpr Duration kNoSpaceTimeout = 5s;
 // Commits may pass a burst that exceeds the span. A primary accepts twice the span.
 constexpr size_t kMaxWritesBeyondSpan = kMaxRequestSpan / 2;
+// A witness report may have twice the span.
+constexpr size_t kMaxCancelledWrites = kMaxRequestSpan / 4;
 
 }  // namespace
 
 ChunkWriter::ChunkWriter(Router& router, Listener& listener, uint64_t chunk_index,
                          WriterEpoch writer_epoch, bool& volume_needs_reserve,
-                         ByteBudget& dependent_budget)
+                         ByteBudget& dependent_budget, ByteBudget& cancelled_budget)
     : router_(router),
       listener_(listener),
       chunk_{router.GetVolumeId(), chunk_index},
       writer_epoch_(writer_epoch),
       volume_needs_reserve_(volume_needs_reserve),
-      dependent_budget_(dependent_budget) {}
+      dependent_budget_(dependent_budget),
+      cancelled_budget_(cancelled_budget) {}
 
 std::vector<UnansweredWrite> ChunkWriter::RepeatUnansweredWrites() {
   std::vector<UnansweredWrite> writes;
+  for (CancelledWrite& cancelled : cancelled_writes_) {
+    if (cancelled.write.IsAcknowledged()) continue;
+    writes.emplace_back(cancelled.write.RepeatWrite()).is_cancelled = true;
+  }
   for (const std::unique_ptr<Entry>& entry : entries_) {
     if (!entry || !entry->MayBeCommitted()) continue;
     writes.push_back({entry->wire_id, entry->write.range, entry->issue_snapshot_id});
@@ -281,6 +288,10 @@ Result<Duration> ChunkWriter::Entry::AcceptResponse(Message response) {
       owner.covering_writes_.clear();
       owner.has_uncovered_write_ = false;
     }
+    if (!owner.HasUnwitnessedWrite()) {
+      owner.cancelled_writes_.clear();
+      owner.has_unrepeatable_write_ = false;
+    }
   }
   return latency;
 }
@@ -369,7 +380,10 @@ void ChunkWriter::Finish(WriteIndex index, Status status) {
   }
   while (!entries_.empty() && entries_.front()->state == State::kRefused) {
     const Entry& refused = *entries_.front();
-    if (refused.MayBeCommitted()) AddUnwitnessedWrite(refused);
+    if (refused.MayBeCommitted()) {
+      AddUnwitnessedWrite(refused);
+      KeepCancelledWrite(refused);
+    }
     results.emplace_back(refused.write.request_id, refused.refusal);
     Remove(first_index_);
   }
@@ -388,6 +402,16 @@ void ChunkWriter::AddUnwitnessedWrite(const Entry& entry) {
   } else {
     covering_writes_.insert(*dependent);
   }
+}
+
+void ChunkWriter::KeepCancelledWrite(const Entry& entry) {
+  ByteBudget::Reservation reservation;
+  if (entry.refusal.code() == StatusCode::kCancelled &&
+      cancelled_writes_.size() < kMaxCancelledWrites) {
+    reservation = cancelled_budget_.TryReserve(entry.write.payload.size());
+  }
+  has_unrepeatable_write_ |= !reservation;
+  if (reservation) cancelled_writes_.emplace_back(router_, entry, std::move(reservation));
 }
 
 void ChunkWriter::Remove(WriteIndex index) {

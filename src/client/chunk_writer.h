@@ -53,9 +53,10 @@ class ChunkWriter {
 
   // The volume's chunks share `volume_needs_reserve`, so that writes to several chunks in turn wait
   // for space only once. They also share `dependent_budget`, for the writes that have been sent
-  // before their dependencies are complete.
+  // before their dependencies are complete, and `cancelled_budget`, for HasUnrepeatableWrite.
   ChunkWriter(Router& router, Listener& listener, uint64_t chunk_index, WriterEpoch writer_epoch,
-              bool& volume_needs_reserve, ByteBudget& dependent_budget);
+              bool& volume_needs_reserve, ByteBudget& dependent_budget,
+              ByteBudget& cancelled_budget);
   ChunkWriter(const ChunkWriter&) = delete;
 
   bool IsIdle() const { return entries_.empty(); }
@@ -69,8 +70,11 @@ class ChunkWriter {
   // Whether an incomplete write may be committed, even if it is now held or refused.
   bool HasUnansweredWrite() const;
   // Whether a write has failed after an attempt without an answer, and no acknowledgment covers a
-  // record of that attempt yet. The writer is no witness (M5) for the chunk meanwhile.
+  // record of that attempt yet.
   bool HasUnwitnessedWrite() const { return has_uncovered_write_ || !covering_writes_.empty(); }
+  // Whether such a write is not among those of RepeatUnansweredWrites, because it was not cancelled
+  // or exceeded `cancelled_budget`. The writer is no witness (M5) for the chunk meanwhile.
+  bool HasUnrepeatableWrite() const { return has_unrepeatable_write_; }
   // Fixes the write's position in the order. It is sent only after Release.
   WriteIndex Add(ChunkWrite write);
   // Never calls the listener inline.
@@ -143,6 +147,15 @@ class ChunkWriter {
     Entry& entry;
   };
 
+  struct CancelledWrite {
+    CancelledWrite(Router& router, const Entry& entry, ByteBudget::Reservation reservation)
+        : write(router, entry.MakeRequest(), entry.write.payload, {}, entry.issue_snapshot_id),
+          reservation(std::move(reservation)) {}
+
+    AbandonedWrite write;
+    ByteBudget::Reservation reservation;
+  };
+
   // Returns null if the write is complete.
   Entry* FindEntry(WriteIndex index) const;
   bool IsSendable(const Entry& entry) const;
@@ -166,6 +179,8 @@ class ChunkWriter {
   void Finish(WriteIndex index, Status status);
   // For an entry that is about to be removed. See HasUnwitnessedWrite.
   void AddUnwitnessedWrite(const Entry& entry);
+  // For the oldest entry, which has failed and may be committed. See HasUnrepeatableWrite.
+  void KeepCancelledWrite(const Entry& entry);
   void Remove(WriteIndex index);
 
   Router& router_;
@@ -193,6 +208,9 @@ class ChunkWriter {
   bool needs_reserve_ = false;  // From a report of kNoSpace until a write succeeds without it.
   bool& volume_needs_reserve_;  // The same, for writes to any chunk.
   ByteBudget& dependent_budget_;
+  ByteBudget& cancelled_budget_;
+  std::list<CancelledWrite> cancelled_writes_;  // In issue order, while HasUnwitnessedWrite holds.
+  bool has_unrepeatable_write_ = false;
   absl::btree_set<WriteIndex> over_budget_;  // Held only for lack of `dependent_budget_`.
   // From the oldest incomplete write on. Complete writes are null.
   std::deque<std::unique_ptr<Entry>> entries_;

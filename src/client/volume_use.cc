@@ -7,7 +7,7 @@ proto::ReportUseRequest VolumeUse::BuildReport() {
   const std::span<AcknowledgedRecords> records = router_.GetAcknowledgedRecords();
   for (const auto& [chunk_index, epoch] : GetWitnessRequests().TakeRequests()) {
     // A reader may have seen that write, and it is not repeated. The merge needs the third member.
-    if (writer_.HasUnwitnessedWrite(chunk_index)) continue;
+    if (writer_.HasUnrepeatableWrite(chunk_index)) continue;
     // The writer has sent nothing to a chunk that a resize has added without its knowledge.
     if (chunk_index < records.size()) records[chunk_index].SealEpoch(epoch);
     proto::WitnessReport& report = AddWitnessReport(request, chunk_index);
@@ -19,6 +19,7 @@ proto::ReportUseRequest VolumeUse::BuildReport() {
       report.mutable_unanswered_writes()->append(
           ViewBytes(UnansweredRequest{write.request_id, write.range}));
       report.add_issue_snapshot_ids(write.issue_snapshot_id);
+      if (write.is_cancelled) report.set_cancelled_write_count(report.issue_snapshot_ids_size());
     }
   }
   return request;

@@ -69,9 +69,9 @@ std::vector<UnansweredWrite> VolumeWriter::RepeatUnansweredWrites(uint64_t chunk
   return writes;
 }
 
-bool VolumeWriter::HasUnwitnessedWrite(uint64_t chunk_index) const {
+bool VolumeWriter::HasUnrepeatableWrite(uint64_t chunk_index) const {
   const auto writer = chunk_writers_.find(chunk_index);
-  return writer != chunk_writers_.end() ? writer->second.HasUnwitnessedWrite()
+  return writer != chunk_writers_.end() ? writer->second.HasUnrepeatableWrite()
                                         : unwitnessed_chunk_indexes_.contains(chunk_index);
 }
 
@@ -201,10 +201,11 @@ void VolumeWriter::Admit(RequestId request_id, Request& request) {
       const bool is_crc_known = data_crc && part.range.length == request.range.length;
       write.payload_crc = is_crc_known ? *data_crc : ComputeCrc32c(write.payload.view());
     }
-    ChunkWriter& writer = chunk_writers_
-                              .try_emplace(part.chunk_index, router_, listener, part.chunk_index,
-                                           writer_epoch_, needs_reserve_, dependent_budget_)
-                              .first->second;
+    ChunkWriter& writer =
+        chunk_writers_
+            .try_emplace(part.chunk_index, router_, listener, part.chunk_index, writer_epoch_,
+                         needs_reserve_, dependent_budget_, cancelled_budget_)
+            .first->second;
     budget_.AddUsage(part.chunk_index, {.request_count = 1});
     request.parts.push_back({&writer, writer.Add(std::move(write))});
   }

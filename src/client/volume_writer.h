@@ -35,8 +35,8 @@ class VolumeWriter final : private ChunkWriter::Listener {
   uint64_t GetWriteBehindBytes(uint64_t chunk_index) const;
   // See ChunkWriter and AbandonedWrite.
   std::vector<UnansweredWrite> RepeatUnansweredWrites(uint64_t chunk_index);
-  // See ChunkWriter::HasUnwitnessedWrite.
-  bool HasUnwitnessedWrite(uint64_t chunk_index) const;
+  // See ChunkWriter::HasUnrepeatableWrite.
+  bool HasUnrepeatableWrite(uint64_t chunk_index) const;
   // Returns the indexes of the chunks to which a write may be committed without an acknowledgment.
   absl::btree_set<uint64_t> ListUnansweredChunks() const;
 
@@ -107,6 +107,7 @@ class VolumeWriter final : private ChunkWriter::Listener {
   RequestId forgotten_below_ = 1;
   bool needs_reserve_ = false;  // See ChunkWriter.
   ByteBudget dependent_budget_{kPriorityBudgetCost / 3};
+  ByteBudget cancelled_budget_{16 * kMiB};
   std::map<uint64_t, ChunkWriter> chunk_writers_;
   // By chunk index. It has each chunk that had an unanswered write at the failure.
   std::map<uint64_t, std::list<AbandonedWrite>> abandoned_writes_;

@@ -51,7 +51,11 @@ void AddFork(HistoryForks& forks, const HistoryFork& fork) {
     if (entry->replica_id == fork.replica_id) own.push_back(entry);
   }
   if (own.size() <= kMaxForksPerReplica) return;
-  const auto get_distance = [&](size_t index) { return own[index]->epoch - own[index - 1]->epoch; };
+  // The result also excludes what became stable between the two.
+  const auto get_distance = [&](size_t index) {
+    return std::pair(own[index]->checkpoint_seq != own[index - 1]->checkpoint_seq,
+                     own[index]->epoch - own[index - 1]->epoch);
+  };
   size_t closest = 1;
   for (size_t index = 2; index < own.size(); ++index) {
     if (get_distance(index) <= get_distance(closest)) closest = index;

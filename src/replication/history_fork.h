@@ -32,7 +32,8 @@ using HistoryForks = std::vector<HistoryFork>;
 inline constexpr size_t kMaxForksPerReplica = 4;
 
 // Appends `fork`, which is the latest. Beyond kMaxForksPerReplica, the two forks of that replica
-// with the closest epochs become one, which excludes all that either did.
+// with the closest epochs become one, which excludes all that either did. Two with the same
+// checkpoint are preferred.
 void AddFork(HistoryForks& forks, const HistoryFork& fork);
 
 // These encodings consist of runs and of ranges that are empty, which release 0.3.0 skips.

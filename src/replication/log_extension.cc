@@ -71,6 +71,21 @@ bool HasDependentRecord(std::span<const RecordHeader> headers, std::span<const R
   });
 }
 
+bool ExcludesCancelledWrite(std::span<const RecordHeader> headers,
+                            std::span<const RepeatedWrite> writes) {
+  return std::ranges::any_of(writes, [&](const RepeatedWrite& write) {
+    if (!write.is_cancelled) return false;
+    const RecordHeader& cancelled = write.record.header;
+    bool is_excluded = false;
+    for (const RecordHeader& header : headers) {
+      if (header.IsMarker() || header.writer_epoch != cancelled.writer_epoch) continue;
+      if (header.request_id == cancelled.request_id) return false;
+      is_excluded |= header.completed_below > cancelled.request_id;
+    }
+    return is_excluded;
+  });
+}
+
 void AppendNoops(MergedLog& log, uint64_t count) {
   if (count == 0) return;
   AppendRun(log.records, {log.last_seq + 1, log.last_seq + count, log.epoch});

@@ -17,6 +17,7 @@ struct RepeatedWrite {
   // These and the snapshot ID of `record` bound those of all its attempts.
   SnapshotId min_snapshot_id = kMaxSnapshotId;
   SnapshotId max_snapshot_id = 0;
+  bool is_cancelled = false;  // See UnansweredWrite.
 };
 
 // Each cut can take a layer, so a writer must not choose their number (X4).
@@ -41,6 +42,11 @@ LogExtension SequenceRepeatedWrites(std::span<const RepeatedWrite> writes, Epoch
 // Whether the log with `headers` has a write that depends on one of `added`. That one was then
 // committed before it, so it cannot follow the log.
 bool HasDependentRecord(std::span<const RecordHeader> headers, std::span<const Record> added);
+
+// Whether a record of `headers` excludes a cancelled one of `writes` that they lack (W6). If the
+// log has a gap, that write may have been committed there, and cannot follow the log.
+bool ExcludesCancelledWrite(std::span<const RecordHeader> headers,
+                            std::span<const RepeatedWrite> writes);
 
 void AppendNoops(MergedLog& log, uint64_t count);
 

@@ -27,6 +27,7 @@ struct UnansweredWrite {
   ByteRange range;
   // The writer's snapshot ID when it was issued. No attempt has had a lower one.
   SnapshotId issue_snapshot_id = kMaxSnapshotId;
+  bool is_cancelled = false;  // The `completed_below` of later requests excludes it (W6).
 };
 
 // The part of an UnansweredWrite that release 0.3.0 knows. Sent as is.

@@ -39,6 +39,7 @@ Task<Status> LogSync::StartEpoch(MergedLog log, StartOptions options) {
     CLEAT_COVER("copy_of_other_history_aborted");
     CLEAT_CO_RETURN_IF_ERROR(co_await copier_.AbortCopy());
   }
+  replica_.RecordCheckedLog(log);
   for (; stored.GetState().started_epoch < session_.GetEpoch(); session_.RecordStep()) {
     // C4. A follower that has copied past the merged log is in the state of one that started first
     // and copied afterwards. Only after its start can it log new records while it copies (P7).

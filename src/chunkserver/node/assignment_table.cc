@@ -20,10 +20,11 @@ std::optional<WitnessResponse> DecodeWitnessReport(const proto::WitnessReport& m
   response.report.snapshot_id = message.snapshot_id();
   std::string_view bytes = message.unanswered_writes();
   for (int index = 0; const auto request = ConsumeStruct<UnansweredRequest>(bytes); ++index) {
-    response.report.unanswered_writes.push_back({request->request_id, request->range,
-                                                 index < message.issue_snapshot_ids_size()
-                                                     ? message.issue_snapshot_ids(index)
-                                                     : kMaxSnapshotId});
+    response.report.unanswered_writes.push_back(
+        {request->request_id, request->range,
+         index < message.issue_snapshot_ids_size() ? message.issue_snapshot_ids(index)
+                                                   : kMaxSnapshotId,
+         std::cmp_less(index, message.cancelled_write_count())});
   }
   return response;
 }

@@ -52,7 +52,8 @@ std::vector<RepeatedWrite> HeldWrites::ListUnansweredWrites(const WitnessReport&
   std::vector<RepeatedWrite> writes;
   for (const UnansweredWrite& write : report.unanswered_writes) {
     const Submission& held = last_copies_.at({report.writer_epoch, write.request_id})->submission;
-    writes.push_back({held.record, held.depends_on, write.issue_snapshot_id, report.snapshot_id});
+    writes.push_back({held.record, held.depends_on, write.issue_snapshot_id, report.snapshot_id,
+                      write.is_cancelled});
   }
   return writes;
 }

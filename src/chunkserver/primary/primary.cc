@@ -188,7 +188,9 @@ void Primary::HandleStatus(const Packet<StatusMessage>& message) {
     return;
   }
   const Instant now = context_.Now();
-  if (!log_->forks.empty() && status.started_epoch == epoch_) {
+  // M5. It copies only after it has checked its forks, and what it copies then passes them all.
+  if (!log_->forks.empty() &&
+      (status.started_epoch == epoch_ || (serving_ && status.is_copying != 0))) {
     replica_.GetRecordLog().RemoveForks(status.address.replica_id);
   }
   const bool is_voter = *index < group_.GetVoters().size();
@@ -217,6 +219,7 @@ void Primary::HandleWitnessReport(WitnessReport report) {
 Seq Primary::PrepareCopy(ReplicaId follower) {
   const std::optional<size_t> index = group_.FindLink(follower);
   if (!index || !serving_) return UINT64_MAX;
+  replica_.GetRecordLog().RemoveForks(follower);  // See HandleStatus.
   FollowerLink& link = *group_.GetLinks()[*index];
   // It logs the later records while it copies, and may still have to fetch them.
   if (link.IsPartial() && link.GetNeededSeq() >= replica_.GetState().checkpoint_seq) {
@@ -322,6 +325,10 @@ Task<> Primary::Recover(Grant grant) {
     co_return;
   }
   log_ = *std::move(log);
+  // M5. It has started this log, and an obsolete fork could be combined with a later one.
+  std::erase_if(log_->forks,
+                [this](const auto& fork) { return fork.replica_id == replica_.GetId(); });
+  replica_.GetRecordLog().RemoveForks(replica_.GetId());
   replica_.SetConfirmed(true);
   progress_time_ = context_.Now();
   if (CLEAT_MUTATION("stable_before_serving")) {

@@ -48,6 +48,7 @@ Status WriteRepetition::SequenceWrites(const MergedLog& log) {
       gap_snapshot_id = std::max(gap_snapshot_id, header.snapshot_id);
     }
   }
+  const bool lacks_cancelled_write = gap_seq_ && ExcludesCancelledWrite(headers, writes_);
   LogExtension extension = SequenceRepeatedWrites(
       std::exchange(writes_, {}), log.epoch, log.last_seq, std::move(requests), gap_snapshot_id);
   // A write that was committed before a record of the log has left a gap. A fence and a dependent
@@ -60,11 +61,10 @@ Status WriteRepetition::SequenceWrites(const MergedLog& log) {
     witness_.lacks_records = true;
     return {StatusCode::kStaleEpoch, "the merged log lacks a write that precedes its records"};
   }
-  if (extension.needs_third_member) {
-    CLEAT_COVER("merge_lacked_write_before_cut");
+  if (extension.needs_third_member || lacks_cancelled_write) {
+    CLEAT_COVER("merge_could_not_order_unanswered_write");
     witness_.lacks_records = true;
-    return {StatusCode::kStaleEpoch,
-            "an unanswered write cannot follow the cuts of the merged log"};
+    return {StatusCode::kStaleEpoch, "an unanswered write cannot follow the merged log"};
   }
   records_ = std::move(extension.records);
   witness_.repeated_write_count = records_.size();

@@ -155,7 +155,12 @@ Status Replica::CheckHistory(const MergedLog& log) {
 
 bool Replica::HasDivergedCopy(const MergedLog& log) const {
   const ReplicaState& state = GetState();
-  return state.copy && std::ranges::any_of(log.forks, [&](const HistoryFork& fork) {
+  if (!state.copy) return false;
+  // A merge adds no fork for the replicas in it, and that of the third may have been removed since.
+  const bool has_missed_merge =
+      std::max(state.stable_epoch, state.started_epoch) < log.merged_epoch &&
+      std::ranges::count(checked_epochs_, log.merged_epoch) == 0;
+  return has_missed_merge || std::ranges::any_of(log.forks, [&](const HistoryFork& fork) {
            return IsBeyondFork(state, {state.copy->last_seq, state.stable_epoch}, fork);
          });
 }

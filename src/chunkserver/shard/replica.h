@@ -47,8 +47,10 @@ class Replica {
   // M5. Call before anything of `log` is stored. Fails with kStaleEpoch if the image has records
   // that `log` excludes, or may get them.
   Status CheckHistory(const MergedLog& log);
-  // M5. Whether the target or the cut of the open copy is from records that `log` lacks.
+  // M5. Whether the target or the cut of the open copy may be from records that `log` lacks.
   bool HasDivergedCopy(const MergedLog& log) const;
+  // Call once the open copy, if any, has passed that check.
+  void RecordCheckedLog(const MergedLog& log) { checked_epochs_ = {log.epoch, log.merged_epoch}; }
   // Has the replica reported lost, so that the controller replaces it (M2).
   void Retire(const Status& cause);
   // Returns the records in known damage whose payload cannot be read, unless the log shows that
@@ -158,6 +160,7 @@ class Replica {
   Epoch first_unserved_epoch_ = 0;
   // The last that it has tried to start as the primary, and the last before that it has started so.
   std::array<Epoch, 2> primary_epochs_{};
+  std::array<Epoch, 2> checked_epochs_{};  // The open copy agrees with the logs of these.
   Epoch stalled_epoch_ = 0;
   Instant next_speculative_release_time_ = Instant::min();
   bool is_confirmed_ = true;

@@ -74,6 +74,7 @@ class FaultContext {
   bool has_truncated_file = false;
   bool has_unmounted_disks = false;        // No drive may be damaged meanwhile.
   std::set<std::string> recovery_sources;  // The nodes that a plan of a forced recovery has listed.
+  std::set<std::string> discarded_nodes;   // A forced recovery has given up their replicas.
   bool has_failed_drive = false;
   bool has_failed_reads = false;  // By FailReadsBriefly.
   bool is_failing_reads = false;

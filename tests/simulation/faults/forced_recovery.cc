@@ -211,7 +211,7 @@ void AcceptSnapshotLoss(FaultContext& context, const proto::ForcedRecoveryPlan& 
 }
 
 // Whether the running writer is the witness of a chunk that a forced merge would include. After a
-// restore, it is none until it has written to that chunk (K651).
+// restore, it is none until it has written to that chunk in a later epoch (K651).
 Task<bool> IsWriterAWitness(FaultContext& context) {
   if (context.workload.FindWriter() == nullptr || context.workload.HasLostLastWriter())
     co_return false;
@@ -223,7 +223,10 @@ Task<bool> IsWriterAWitness(FaultContext& context) {
   const RecordedClient* writer = context.workload.FindWriter();
   if (writer == nullptr) co_return false;
   for (const auto& chunk : plan->chunks()) {
-    if (!writer->HasWrittenSince(chunk.index(), context.restore_end_time)) continue;
+    const Duration time =
+        std::max(context.restore_end_time,
+                 context.cluster.GetVerificationTime({context.volume.id, chunk.index()}));
+    if (!writer->HasWrittenSince(chunk.index(), time)) continue;
     CLEAT_COVER("writer_required_as_witness_after_restore");
     co_return true;
   }
@@ -302,6 +305,7 @@ Task<> ForceRecoveries(FaultContext& context) {
     if (!status.ok()) continue;
     CLEAT_COVER("operator_forced_recovery");
     if (!discarded_nodes.empty()) CLEAT_COVER("operator_discarded_replicas");
+    context.discarded_nodes.insert(discarded_nodes.begin(), discarded_nodes.end());
     discarded_nodes.clear();
     // The fenced writer has time to try.
     co_await context.simulation.Sleep(context.random.DrawLogUniformDuration({1ms, 1s}));

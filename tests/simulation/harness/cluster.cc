@@ -288,6 +288,7 @@ void Cluster::ObserveTransaction(const Transaction& transaction) {
     // A verification grants no epoch.
     const bool was_unverified =
         std::exchange(is_unverified_[record.chunk], record.is_unverified != 0);
+    if (was_unverified) verification_times_[record.chunk] = simulation_.GetTime();
     if (was_unverified && record.primary_index != kNoIndex && !record.IsForcedRecovery() &&
         recreation_observer_) {
       recreation_observer_(record);

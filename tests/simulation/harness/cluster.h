@@ -126,6 +126,13 @@ class Cluster {
     recreation_observer_ = std::move(observer);
   }
 
+  // Returns when the chunk was last verified after a restore, or zero. Until then, a primary from
+  // before the restore may serve.
+  Duration GetVerificationTime(ChunkId chunk) const {
+    const auto time = verification_times_.find(chunk);
+    return time == verification_times_.end() ? Duration() : time->second;
+  }
+
   // Completes when the next chunk record is written to etcd.
   Task<ChunkRecord> WaitForChunkRecord() { return record_waiters_.emplace_back().GetTask(); }
 
@@ -169,6 +176,7 @@ class Cluster {
   std::multiset<VolumeId> force_recovered_volumes_;
   Callback<void(const ChunkRecord&)> recreation_observer_;
   std::map<ChunkId, bool> is_unverified_;
+  std::map<ChunkId, Duration> verification_times_;
   std::vector<Promise<ChunkRecord>> record_waiters_;
 };
 

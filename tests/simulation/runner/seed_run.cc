@@ -321,7 +321,8 @@ class SeedRun {
   }
 
   Status EmptyDataDirectory(Node& node) {
-    if (&node != faults_->damaged_node) {
+    // A restore can forget that the operator has given up a node's later writes.
+    if (&node != faults_->damaged_node && !faults_->discarded_nodes.contains(node.GetName())) {
       return {StatusCode::kCorruptData, "the status advises to empty the intact drive of node {}",
               node.GetName()};
     }

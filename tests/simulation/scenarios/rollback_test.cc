@@ -245,6 +245,14 @@ TEST_F(CancelledWriteTest, StaysOnceItHasBeenRead) {
   CheckContents();
 }
 
+// K1250
+TEST_F(CancelledWriteTest, IsRepeatedWithoutTheOldPrimary) {
+  for (Node* backup : backups) cluster->StartNode(*backup);
+  EXPECT_TRUE(IsOk(cluster->RunTask(reader->ReadAll(15s)).status()));
+  primary->process->Resume();
+  CheckContents();
+}
+
 // K1005. Only the old primary has three writes, in its image. Their writer has closed without an
 // answer, and an operator has ended the wait for that member. A new writer reuses their seq values.
 class ReturningMemberTest : public ScenarioTest {
@@ -655,6 +663,31 @@ TEST_F(CopiedCutTest, MemberOfTheMergeAbortsItsCopy) {
   CheckSnapshotOnAllReplicas();
 }
 
+// K1252. It stops before its start, and returns when the log has no fork any more.
+TEST_F(CopiedCutTest, MemberOfTheMergeAbortsItsCopyAfterLaterMerges) {
+  InterruptCopyOfCut(CopyStage::kWithinPass);
+  bool has_started = false;
+  cluster->SetMessageFilter(
+      [&](const NetworkPort& from, const NetworkPort& to, const Message& sent) {
+        has_started |= MatchMessage(sent, kStart).has_value();
+        const bool is_dropped = MatchMessage(sent, kMarkSnapshots) ||
+                                (from.machine == lagging->GetName() && MatchMessage(sent, kSeal)) ||
+                                (to.machine == lagging->GetName() && MatchMessage(sent, kStart));
+        return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+      });
+  RestartRolledBack(*current);
+  auto write = writer->Write({0, 1});
+  ASSERT_TRUE(cluster->RunUntil([&] { return has_started; }, 10s));
+  lagging->machine.LosePower();
+  RestartRolledBack(*primary);
+  ASSERT_TRUE(IsOk(cluster->RunTask(std::move(write))));
+  current->machine.LosePower();
+  cluster->StartNode(*current);
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer->Write({0, 1}))));
+  cluster->SetMessageFilter(nullptr);
+  CheckSnapshotOnAllReplicas();
+}
+
 TEST_F(CopiedCutTest, MergeWaitsForTheSourceOfAFrozenCut) {
   InterruptCopyOfCut(CopyStage::kAfterPass);
   RestartRolledBack(*current);
@@ -719,6 +752,26 @@ TEST_F(CopiedCutTest, CopyAfterTheForkResumesAfterARestart) {
   CheckContents();
   cluster->SetMessageFilter(nullptr);
   EXPECT_EQ(begin_count, 0);
+}
+
+// K1213. The fork of the last merge exceeds kMaxForksPerReplica, unless the copy ends the others.
+TEST_F(CopiedCutTest, CopyAfterSeveralForksIsKeptThroughAnother) {
+  for (size_t count = 0; count < kMaxForksPerReplica; ++count) {
+    StartEpochWithoutLaggingMember();
+    // Makes the last two forks the closest.
+    if (count + 1 == kMaxForksPerReplica) break;
+    cluster->StopNodeGracefully(*primary);
+    simulation.RunFor(15s);
+    cluster->StartNode(*primary);
+    WriteAllCells();
+  }
+  CopyUntil(CopyStage::kWithinPass);
+  lagging->machine.LosePower();
+  cluster->SetMessageFilter(nullptr);
+  StartEpochWithoutLaggingMember();
+  current->machine.LosePower();
+  cluster->StartNode(*lagging);
+  EXPECT_TRUE(IsOk(cluster->RunTask(writer->Write({0, 1}, 15s))));
 }
 
 // K1093. The copied cut has the seq of a write that its epoch has voided. A rollback to before the

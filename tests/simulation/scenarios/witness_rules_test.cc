@@ -1,5 +1,6 @@
 // M5: a merge of two members, one of which may be rolled back.
 
+#include "replication/history_fork.h"
 #include "simulation/scenarios/scripted_shard_test.h"
 
 namespace cleat {
@@ -47,6 +48,22 @@ TEST_F(WitnessRulesTest, MergeThatLacksAnAcknowledgedRecordWaitsForTheThirdMembe
   EXPECT_TRUE(simulation.RunUntil([&] { return !GetWitnessRequest(); }, 400ms));
   RunUntilQuiet();
   EXPECT_GT(first_peer.fetches.size() + second_peer.fetches.size(), 0);
+}
+
+// K1251. The merged log has a fork for the shard, which has missed its merge.
+TEST_F(WitnessRulesTest, PrimaryRemovesItsOwnForks) {
+  second_peer.seal_response = MakeSealResponse(2, {{1, 1, 1}});
+  std::string payload(ViewBytes(LogTrust::kConfirmed));
+  payload += ViewBytes(SealFlags());
+  payload += ViewArrayBytes<LogRun>(EncodeForkRuns({{kShardReplicaId, 2, 1, 0, 1}}));
+  (*second_peer.seal_response)->payload = Buffer::CopyFrom(payload);
+  first_peer.seal_response = std::nullopt;
+  AssignPrimary(3, MakeGrant());
+  ASSERT_THAT(second_peer.starts, testing::Not(IsEmpty()));
+  const auto reply = simulation.RunUntilDone(first_peer.Call(kSeal, {MakeAddress(4)}));
+  ASSERT_EQ(reply->body.started_epoch, 3);
+  std::string_view forks = reply->payload.view().substr(sizeof(LogTrust) + sizeof(SealFlags));
+  EXPECT_THAT(ConsumeForkRuns(forks), IsEmpty());
 }
 
 // K320. A follower of release 0.3.0 starts without the repeated write.

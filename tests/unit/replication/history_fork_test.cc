@@ -56,6 +56,14 @@ TEST(HistoryForkTest, CombinesTheForksOfOneOutage) {
   for (Epoch epoch = 99; epoch < 119; ++epoch) EXPECT_TRUE(is_excluded({10 * epoch + 16, epoch}));
 }
 
+// K1251. The replica has copied seq 50 in epoch 6, and no later epoch has served.
+TEST(HistoryForkTest, CombinesForksWithTheSameCheckpointFirst) {
+  HistoryForks forks = {kFork};
+  for (Epoch epoch = 7; epoch < 100; epoch += 2)
+    AddFork(forks, {kAbsentId, epoch, epoch - 1, 50, 60});
+  for (const HistoryFork& fork : forks) EXPECT_FALSE(fork.Excludes({50, 6}));
+}
+
 TEST(HistoryForkTest, EncodingsNameNoRecordAndNoByte) {
   LogRuns runs = EncodeForkRuns({kFork});
   runs.push_back({3, 4, 2});

@@ -97,6 +97,19 @@ TEST(LogExtensionTest, TooManyCutsNeedTheThirdMember) {
   }
 }
 
+// K1250
+TEST(LogExtensionTest, OnlyALaterCompletedBelowExcludesAnAbsentCancelledWrite) {
+  std::vector writes = {MakeDiscard(2, {0, 8})};
+  RecordHeader later = MakeDiscard(3, {8, 8}).record.header;
+  later.completed_below = 3;
+  EXPECT_FALSE(ExcludesCancelledWrite(std::vector{later}, writes));
+  writes[0].is_cancelled = true;
+  EXPECT_TRUE(ExcludesCancelledWrite(std::vector{later}, writes));
+  EXPECT_FALSE(ExcludesCancelledWrite(std::vector{writes[0].record.header, later}, writes));
+  later.completed_below = 2;
+  EXPECT_FALSE(ExcludesCancelledWrite(std::vector{later}, writes));
+}
+
 TEST(LogExtensionTest, OnlyALaterOverlappingWriteIsADependent) {
   const std::vector added = {MakeDiscard(2, {0, 8}).record};
   const auto has_dependent = [&](RequestId id, ByteRange range) {
