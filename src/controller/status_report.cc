@@ -76,7 +76,8 @@ std::string DescribeVerification(const RestoreVerifier& verifier) {
 void AddMissingReplicas(ClusterState& state, const RestoreVerifier& verifier,
                         const ChunkState& chunk, proto::ClusterStatus& status) {
   if (state.IsRevived(*state.FindVolume(chunk.record.chunk.volume))) return;
-  if (const VolumeId id = chunk.record.chunk.volume; verifier.LacksReportedRecovery(id)) {
+  if (const VolumeId id = chunk.record.chunk.volume;
+      verifier.LacksReportedRecovery(chunk.record.chunk)) {
     return status.add_reasons(fmt::format(
         "a reader or a writer has used volume {0} after a forced recovery, or the administrator "
         "has "

@@ -156,6 +156,20 @@ WriterEpoch ClusterState::GetRecoveryEpoch(VolumeId id) const {
   return reported == reported_recovery_epochs.end() ? stored : std::max(stored, reported->second);
 }
 
+RecoveredChunksByVersion ClusterState::ListRecoveredChunks(VolumeId id) const {
+  RecoveredChunksByVersion recoveries;
+  if (const auto entry = reported_recovered_chunks.find(id);
+      entry != reported_recovered_chunks.end()) {
+    recoveries = entry->second;
+  }
+  if (const VolumeState* volume = FindVolume(id)) {
+    for (const proto::RecoveredChunks& stored : volume->record.recovered_chunks()) {
+      recoveries[stored.min_version()].AddSet(IdSet(stored.indexes()));
+    }
+  }
+  return recoveries;
+}
+
 uint64_t ClusterState::GetReportedSize(VolumeId id) {
   const auto entry = reported_sizes.find(id);
   if (entry == reported_sizes.end()) return 0;
@@ -221,8 +235,10 @@ VolumeState& ClusterState::ApplyVolume(proto::VolumeRecord record, Revision revi
   if (record.size_bytes() != volume.record.size_bytes()) {
     NoteSummaryChange(volume.revision == 0 ? SummaryChange::kRoutine : SummaryChange::kUrgent);
   }
-  if (record.reported_recovery_writer_epoch() != volume.record.reported_recovery_writer_epoch())
+  if (record.reported_recovery_writer_epoch() != volume.record.reported_recovery_writer_epoch() ||
+      record.recovered_chunks_size() != volume.record.recovered_chunks_size()) {
     NoteSummaryChange(SummaryChange::kUrgent);
+  }
   if (record.has_changed_limits() &&
       (volume.revision == 0 || DecodeLimits(record) != DecodeLimits(volume.record))) {
     volume.limits_version = record.version();

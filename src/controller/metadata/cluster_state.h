@@ -37,6 +37,8 @@ struct SnapshotLossAnnouncement {
   bool is_confirmed = false;
 };
 
+using RecoveredChunksByVersion = absl::btree_map<uint64_t, IdSet>;  // See proto::RecoveredChunks.
+
 // The leader's memory: the committed metadata, indexes over it, and what the nodes have reported.
 // Changes queue the affected chunks for review, so nothing scans all chunks. Not thread-safe.
 class ClusterState {
@@ -54,6 +56,7 @@ class ClusterState {
   absl::btree_map<VolumeId, IdSet> reported_lost_snapshot_ids;
   IdSet reported_deletions;
   absl::btree_map<VolumeId, WriterEpoch> reported_recovery_epochs;  // Also from readers.
+  absl::btree_map<VolumeId, RecoveredChunksByVersion> reported_recovered_chunks;
   // Of the snapshots from before the restore that a controller's summary has.
   absl::btree_map<VolumeId, SnapshotIdentities> reported_snapshot_identities;
   // One entry for each forced recovery in progress, which its sources must save (X9).
@@ -93,6 +96,8 @@ class ClusterState {
   void AddReportedRecoveryEpoch(VolumeId id, WriterEpoch epoch);
   // Returns the initial writer epoch that some chunk of the volume must have, or zero.
   WriterEpoch GetRecoveryEpoch(VolumeId id) const;
+  // Returns the volume's stored and reported forced recoveries.
+  RecoveredChunksByVersion ListRecoveredChunks(VolumeId id) const;
   SnapshotIdentities GetReportedSnapshotIdentities(VolumeId id) const {
     const auto entry = reported_snapshot_identities.find(id);
     return entry == reported_snapshot_identities.end() ? SnapshotIdentities() : entry->second;

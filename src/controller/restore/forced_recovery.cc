@@ -151,7 +151,14 @@ void FenceOtherChunks(LeaderContext& context, VolumeState& volume,
 void StoreRecoveredVolume(LeaderContext& context, proto::VolumeRecord record,
                           const absl::btree_map<uint64_t, Recovery>& recoveries) {
   record.set_writer_epoch(record.writer_epoch() + 1);  // F4, for the chunks that a resize adds.
-  for (const auto& [index, recovery] : recoveries) ClearFinalAcknowledgments(record, index);
+  IdSet indexes;
+  for (const auto& [index, recovery] : recoveries) {
+    ClearFinalAcknowledgments(record, index);
+    indexes.AddRange(index, index + 1);
+  }
+  proto::RecoveredChunks& recovered = *record.add_recovered_chunks();
+  recovered.set_min_version(context.transactions.GetVersion() + 1);
+  *recovered.mutable_indexes() = indexes.Encode();
   std::ignore = context.writer.WriteVolume(std::move(record), /*is_barrier=*/true);
 }
 

@@ -106,6 +106,11 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
   state.reported_ended_announcement_ids.AddSet(IdSet(summary.ended_announcement_ids()));
   for (const proto::VolumeSize& volume : summary.volumes()) {
     state.AddReportedRecoveryEpoch({volume.volume_id()}, volume.recovery_writer_epoch());
+    for (const proto::RecoveredChunks& recovery : volume.recovered_chunks()) {
+      if (recovery.min_version() >= restore_version) continue;
+      state.reported_recovered_chunks[{volume.volume_id()}][recovery.min_version()].AddSet(
+          IdSet(recovery.indexes()));
+    }
     const IdSet ids(volume.lost_snapshot_ids());
     if (ids != IdSet()) state.reported_lost_snapshot_ids[{volume.volume_id()}].AddSet(ids);
     for (int index = 0;
@@ -426,13 +431,18 @@ RestoreVerifier::Verdict RestoreVerifier::CheckRecord(const ChunkRecord& record)
     return Verdict::kLacksReplicas;
   }
   if (MayOtherDisksHaveLaterRecord(record)) return Verdict::kAwaitsNodes;
-  return LacksReportedRecovery(record.chunk.volume) ? Verdict::kLacksReplicas : Verdict::kFinal;
+  return LacksReportedRecovery(record.chunk) ? Verdict::kLacksReplicas : Verdict::kFinal;
 }
 
 // F4. A chunk that has served since a forced recovery has saved its initial writer epoch.
-bool RestoreVerifier::LacksReportedRecovery(VolumeId id) const {
-  const VolumeState& volume = *context_.state.FindVolume(id);
-  const WriterEpoch epoch = context_.state.GetRecoveryEpoch(id);
+bool RestoreVerifier::LacksReportedRecovery(ChunkId id) const {
+  const VolumeState& volume = *context_.state.FindVolume(id.volume);
+  const uint64_t version = GetLatestRecord(volume.chunks[id.index]).version;
+  for (const auto& [min_version, indexes] : context_.state.ListRecoveredChunks(id.volume)) {
+    if (version < min_version && indexes.Contains(id.index)) return true;
+  }
+  // Clients, and the summaries of a recovery by an earlier release, name no chunks.
+  const WriterEpoch epoch = context_.state.GetRecoveryEpoch(id.volume);
   return std::ranges::all_of(volume.chunks, [&](const ChunkState& chunk) {
     return GetLatestRecord(chunk).initial_writer_epoch < epoch;
   });

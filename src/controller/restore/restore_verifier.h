@@ -49,9 +49,9 @@ class RestoreVerifier {
   Status CheckSizeIsKnown(const VolumeState& volume);
   // Whether the chunk is unverified although every node has reported, as it has too few replicas.
   bool LacksReplicas(const ChunkState& chunk);
-  // Whether a client or a summary has a forced recovery of the volume that no known record shows.
-  // Its chunks then count as lacking replicas.
-  bool LacksReportedRecovery(VolumeId id) const;
+  // Whether a client or a summary has a forced recovery of the chunk, or of its volume, that no
+  // known record shows. The chunk then counts as lacking replicas.
+  bool LacksReportedRecovery(ChunkId id) const;
   // Returns the last chunk that waited for that reason, or null once it is verified or deleted.
   const ChunkState* GetChunkLackingReplicas() const {
     return FindUnverified(chunk_lacking_replicas_);

@@ -77,6 +77,7 @@ Task<> SummaryKeeper::SetCurrentSummary(Clock& clock, const MetadataCache& cache
     volume.set_size_bytes(record.size_bytes());
     *volume.mutable_lost_snapshot_ids() = record.lost_snapshot_ids();
     volume.set_recovery_writer_epoch(record.reported_recovery_writer_epoch());
+    *volume.mutable_recovered_chunks() = record.recovered_chunks();
     AddLatestSnapshots(record, volume_count, volume);
     volumes.set_version(std::max(volumes.version(), record.version()));
   }

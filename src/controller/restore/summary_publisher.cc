@@ -147,6 +147,11 @@ std::string EncodeSummary(ClusterState& state, bool has_positions) {
     volume.set_is_from_before_restore(state.GetReportedSize(id) == size_bytes);
     *volume.mutable_lost_snapshot_ids() = ListLostSnapshots(state, id).Encode();
     volume.set_recovery_writer_epoch(state.GetRecoveryEpoch(id));
+    for (const auto& [min_version, indexes] : state.ListRecoveredChunks(id)) {
+      proto::RecoveredChunks& recovery = *volume.add_recovered_chunks();
+      recovery.set_min_version(min_version);
+      *recovery.mutable_indexes() = indexes.Encode();
+    }
     AddAnnouncements(state, id, volume);
     if (const VolumeState* stored = state.FindVolume(id); stored != nullptr && has_positions)
       AddLatestSnapshots(stored->record, sizes.size(), volume);

@@ -18,7 +18,8 @@ void AddLatestSnapshots(const proto::VolumeRecord& volume, size_t volume_count,
                         proto::VolumeSize& entry);
 
 inline bool ShowsForcedRecovery(const proto::VolumeSize& volume) {
-  return !volume.lost_snapshot_ids().empty() || volume.recovery_writer_epoch() != 0;
+  return !volume.lost_snapshot_ids().empty() || volume.recovery_writer_epoch() != 0 ||
+         !volume.recovered_chunks().empty();
 }
 
 // Returns `summary` with only the IDs of the deleted volumes, and what identifies its history.

@@ -96,9 +96,8 @@ TEST_F(RecoveryEvidenceTest, ReaderWithoutAReadStopsNothing) {
   EXPECT_NE(DescribeFirstChunk().primary(), "") << GetStatusText();
 }
 
-// K1310, which tests/simulation/open_bugs.txt runs as an expected failure. The second chunk is on
-// three other nodes, which keep the recovery's writer epoch.
-TEST_F(RecoveryEvidenceTest, DISABLED_ChunkOnOtherNodesHidesNoEarlierHistory) {
+// K1310. The second chunk is on three other nodes, which keep the recovery's writer epoch.
+TEST_F(RecoveryEvidenceTest, ChunkOnOtherNodesHidesNoEarlierHistory) {
   StartWithVolume(6, 3, /*chunk_count=*/2);
   backup_ = BackUp();
   const auto old_names = DescribeFirstChunk().replicas();
@@ -128,6 +127,10 @@ TEST_F(RecoveryEvidenceTest, DISABLED_ChunkOnOtherNodesHidesNoEarlierHistory) {
   for (const std::string& name : lost_names) RemoveNode(name + "-next");
   simulation_.RunFor(30s);
   EXPECT_EQ(DescribeFirstChunk().primary(), "") << "the earlier history is served";
+  EXPECT_THAT(GetStatusText(), testing::HasSubstr("of which no reported replica knows"));
+  // Only that chunk needs the operator's consent.
+  ASSERT_EQ(ForceRecovery().chunks_size(), 1);
+  EXPECT_TRUE(WaitUntilHealthy());
 }
 
 TEST_F(RestoreTest, WriterThatClosedUnderAnEarlierReleaseBlocksNoDeletion) {
