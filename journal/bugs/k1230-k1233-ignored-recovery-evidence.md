@@ -19,7 +19,8 @@
 
 **Cost.** A modified reader can make its own volume wait for a forced recovery after a restore, as a writer could. So does a `.recovery` file after a deliberate return of all disks to copies from before that recovery, if the backup is older too.
 
-**Not done.** The rule is for the volume, so another chunk's record can satisfy it: [K1310](k1310-other-chunk-hides-recovery.md).
-A reader from before the recovery reports nothing. The tester also proposed to keep the record in the credential directory, to list each issued chunkserver there, and to write the file in a repeated command. Those parts of K8 were not attempted.
+The rule is for the volume, so another chunk's record could satisfy it: [K1310](k1310-other-chunk-hides-recovery.md).
+
+**Not done.** A reader from before the recovery reports nothing. The tester also proposed to keep the record in the credential directory, to list each issued chunkserver there, and to write the file in a repeated command. Those parts of K8 were not attempted.
 
 **Tests.** `RecoveryEvidenceTest`. In `test_late_replica_deleted_after_members_replaced`, the restore now knows of the recovery, so its setup forces a full recovery instead of a merge.
