@@ -30,7 +30,7 @@ The receiver keeps its version. One such copy now lets the other two outvote the
 **Cost.** About 400 KiB of memory for a chunk that is wholly rewritten before its first scrub.
 
 **What is left.** The bits are not durable, since the table has no spare one that 0.3.0 would ignore. So the neighbors are still copied if the source has started since the receiver's checkpoint.
-A merge of layers can also mark a neighbor as changed. A block that was written partly has to be copied, and so has every block in a rebuild. The wrong answer needs one of these for each of the two intact members.
+A merge of layers can also mark a neighbor as changed. A block that was written partly keeps its bit, so it is copied with any later write of a neighbor too. A rebuild copies every block. The wrong answer needs one of these for each of the two intact members.
 The durable list above is still untried. It would cover the expected failure, whose tie is found between the two copies, but not the histories below.
 
 ## What no member can tell apart
@@ -48,6 +48,7 @@ In K1013's second history only C's file is outdated, so a read must return X. In
 **Cost.** A drain waits for that scrub, and for the overwrite of a block that no vote can decide. One replica of 0.3.0 in 8,192 has a small ID by chance, and is compared once. For data of 0.2.0 or earlier, the first copy of a chunk is followed by a read of the whole chunk on all members, so a rolling restart takes longer. Each of its snapshots is read whole.
 
 **Tests.** `test_second_snapshot_keeps_outdated_hole`, `test_reads_of_upgraded_volume_wait_for_third_member`, `test_two_drains_replace_both_intact_blocks`, and `test_image_that_previous_release_upgraded_serves_stale_data`, on a fixture that 0.3.0 wrote.
-For K1012's copies: `test_two_copies_replace_both_intact_blocks[next-block]`, `ImageUpgradeTest.CatchUpCopiesExactlyTheChangedBlocks` and `CatchUpCopiesBlocksThatTheSourceHasCopied`.
+For K1012's copies: `test_two_copies_replace_both_intact_blocks[next-block]`, `ImageUpgradeTest.CatchUpCopiesExactlyTheChangedBlocks` and `CatchUpCopiesBlocksThatTheSourceHasCopied`, which all fail without the fix.
+`test_copy_of_replaced_image_outvotes_intact_member[lagging]` now requires the right block where it required a tie, and its variant `partial-write` has the tie.
 The expected failures are `test_two_copies_replace_both_intact_blocks[partial-write]`, `test_reads_of_uncompared_copy_wait_for_third_member` and `test_copy_by_previous_release_outvotes_intact_member`.
 The last has the bytes of its own control with the two versions exchanged.

@@ -11,3 +11,4 @@
 **Cost.** None for a command that does not wait.
 
 **Tests.** `LateRequestTest.WaitingDeletionFollowsNoWritersOpen`, `WaitingCommandStartsOnlyBeforeTheDeadlineOfAnAttempt`, and `test_queued_commands.py`.
+Both unit tests fail in a build that checks the opens before the wait, and no deadline after it: the volume is deleted, and the abandoned limit is set.

@@ -9,3 +9,4 @@
 **Fix.** All of those name the chunk's ID before the offset, and the command converts such offsets. A finding of 0.3.0 still has no length.
 
 **Test.** `VerifyFindingsTest.OnlyOffsetsInTheChunkAreConverted`. CI has no programs of 0.3.0 for the original test.
+The unit test fails if `ConvertToVolumeOffsets` returns its text unchanged, which is what the command printed before. It does not cover the command's call of that function.

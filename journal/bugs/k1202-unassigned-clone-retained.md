@@ -12,3 +12,9 @@ that no record explains, unless it was never sealed. But a cloned replica begins
 **Limit.** Without a cloned member, the replica is still retained, as it could have the only copy of the clone's base. That is so after a forced recovery, and if all three members were replaced before the node returned.
 
 **Test.** `CloneTest.RestoreRetainsNoClonedReplicaThatWasNeverAssigned` fails without the fix.
+
+## K1262: the remainder
+
+The limit above is the open bug K1262. Its expected failure is `CloneTest.RestoreRetainsNoUnassignedReplicaOfARebuiltClone`. No data is lost, and the status tells the operator to save the replica first.
+Five of 18,750 seeds with `--faults clones` gave that advice for an intact drive. The three that were read (10979, 12294 and 15614) had a forced recovery of clones and then a restore. That they have this cause is inferred from that.
+No fix was attempted. It needs a record that the rebuilt members descend from a cloned one, or the restore could delete the only copy of the clone's base.

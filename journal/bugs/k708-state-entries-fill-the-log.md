@@ -11,7 +11,7 @@ Entries also grow with writes, which must not be refused. So records may use as 
 
 | Option | Result |
 | --- | --- |
-| Budget a whole bitmap for each replica | Not built: by calculation it admits under 200 replicas for each MiB, where 400 are documented |
+| Budget a whole bitmap for each replica | Built later, and dropped. A log of 1 MiB then admits 178 replicas, and the largest record is refused only beside 271 whole bitmaps. But 400 are documented, stores that have more would stay exposed, and layers and generations are not covered |
 | Encode bitmaps as runs, or move layer lists to a file | Not built: both change the log's format, and 0.3.0 would take such entries for damage and erase the disk |
 
 **Remains.** Replicas that were admitted while empty can together outgrow the reserve too. Large writes then wait until snapshots or volumes are deleted. The status then names the node.

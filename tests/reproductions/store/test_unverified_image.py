@@ -160,7 +160,9 @@ def test_copy_of_replaced_image_outvotes_intact_member(variant):
     # One member and its copy against the other member is a tie.
     expected = ["old"] * 3 if IS_CONTROL else ["corrupt data", "corrupt data", "old"]
     if variant == "lagging":
-        expected[CHUNKSERVERS.index(cluster.get_primary())] = "old"
+        # The outdated block of the copy's source is outvoted. Either one may be that source.
+        expected[1] = "old"
+        labels[:2] = sorted(labels[:2])
     check_outcome([label.partition(":")[0] for label in labels] == expected,
                   f"expected {expected}; got {labels}")
     write_pages(writer, dict.fromkeys(offsets, "old"))

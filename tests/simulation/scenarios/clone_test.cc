@@ -13,6 +13,8 @@ class CloneTest : public ScenarioTest {
  protected:
   using Clone = CloneWorkload::Clone;
 
+  void CheckRestoreRetainsNoReplica(bool rebuilds_members);
+
   void SetUp() override {
     StartCluster({.controller_count = 2}, /*cell_count=*/2, 4 * kKiB, 2 * kChunkBytes);
     snapshots_.emplace(*cluster, *volume);
@@ -218,8 +220,7 @@ TEST_F(CloneTest, RestoreKeepsACloneThatWasUnfinishedInTheBackup) {
   CheckClones();
 }
 
-// K1202. A node creates the clone's replicas, and leaves the source before the clone has members.
-TEST_F(CloneTest, RestoreRetainsNoClonedReplicaThatWasNeverAssigned) {
+void CloneTest::CheckRestoreRetainsNoReplica(bool rebuilds_members) {
   Node& former_member = *FindBackups()[0];
   cluster->AddChunkserver(/*rack_index=*/kReplicaCount);
   Task<Result<Clone*>> creation = StartUnfinishedClone({&former_member});
@@ -235,14 +236,31 @@ TEST_F(CloneTest, RestoreRetainsNoClonedReplicaThatWasNeverAssigned) {
                                  [](const auto& name) { return name.ends_with(".image"); });
   };
   ASSERT_GT(count_images(), 0);
+  for (Node* member : rebuilds_members ? FindMembers() : std::vector<Node*>()) {
+    member->machine.LosePower();
+    member->ReplaceDisk();
+    ASSERT_TRUE(IsOk(cluster->RunTask(GetAdministrator().ReplaceDisk(member->GetName())).status()));
+    cluster->StartNode(*member);
+    simulation.RunFor(20s);
+  }
 
   RestoreMetadata(*cluster->RunTask(GetAdministrator().Call(kBackUpMetadata, {})));
   cluster->StartNode(former_member);
   simulation.RunFor(20s);
   const auto status = cluster->RunTask(GetAdministrator().Call(kGetClusterStatus, {}));
-  EXPECT_EQ(status->DebugString().find("too late"), std::string::npos) << status->DebugString();
+  ASSERT_EQ(status->DebugString().find("too late"), std::string::npos) << status->DebugString();
   EXPECT_EQ(count_images(), 0);
   CheckClones();
+}
+
+// K1202. A node creates the clone's replicas, and leaves the source before the clone has members.
+TEST_F(CloneTest, RestoreRetainsNoClonedReplicaThatWasNeverAssigned) {
+  CheckRestoreRetainsNoReplica(/*rebuilds_members=*/false);
+}
+
+// K1262
+TEST_F(CloneTest, DISABLED_RestoreRetainsNoUnassignedReplicaOfARebuiltClone) {
+  CheckRestoreRetainsNoReplica(/*rebuilds_members=*/true);
 }
 
 TEST_F(CloneTest, RestoredCloneThatNeverFinishedServesNoZeros) {

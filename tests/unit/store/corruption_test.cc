@@ -137,6 +137,23 @@ TEST_F(CorruptionTest, ZeroedTableIsNotHoleAndCanBeRepaired) {
   EXPECT_EQ(replica_->GetState().allocated_bytes, contents_.size());
 }
 
+// K1261. The flipped bit is in the first table sector, which has 60 holes.
+TEST_F(CorruptionTest, DISABLED_HolesOfDamagedTableSectorAreCopiedAsHoles) {
+  WriteImageContents();
+  GetDrive().CorruptByte(store_.GetImageFileName(), 4);
+  Restart();
+  const ImageBlocks blocks =
+      *Await(replica_->GetBlockTransfer().ReadImage(kWholeChunk, 0, kGiB, DamagePolicy::kMark));
+  TestStore peer(simulation_, store_.GetOptions());
+  const std::shared_ptr<StoredReplica> copy = peer.StartReplica(kChunk);
+  EXPECT_OK(Await(copy->GetBlockTransfer().BeginCopy({last_seq_, RequestTable()})));
+  EXPECT_OK(Await(copy->GetBlockTransfer().WriteImage(blocks)));
+  EXPECT_OK(Await(copy->GetBlockTransfer().FinishCopy()));
+  EXPECT_EQ(copy->GetState().allocated_bytes, contents_.size()) << "holes are copied as data";
+  const Result<Buffer> holes = Await(copy->GetReader().Read({contents_.size(), kMiB}));
+  EXPECT_TRUE(holes.ok() && holes->view() == std::string(kMiB, '\0'));
+}
+
 TEST_F(CorruptionTest, UnreadableTablePageIsDamageAndCanBeRepaired) {
   WriteImageContents();
   Restart();

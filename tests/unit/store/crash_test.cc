@@ -149,6 +149,23 @@ TEST_F(CrashTest, UnsyncedTableIsSyncedBeforeItsOldSlotIsReused) {
   EXPECT_EQ(changes.front(), DiskOperationType::kSync);
 }
 
+// K1124. The second write takes the alternate slot, and the third returns to the primary one.
+TEST_F(CrashTest, DISABLED_RepeatedCheckpointFreesTheSlotThatItsFirstAttemptHasLeft) {
+  Write(0, block_);
+  RunCheckpoint();
+  const uint64_t used_bytes = store_.GetDrive().GetUsedBytes();
+  Write(10, "partial");
+  RunCheckpoint();
+  Write(0, block_);
+  KillDuringCheckpoint([](const DiskOperation& operation) {
+    return operation.type == DiskOperationType::kPunchHole;
+  });
+  replica_->GetCheckpointer().SetStableSeq(last_seq_);
+  RunCheckpoint();
+  EXPECT_TRUE(Read({0, kBlockBytes}) == block_);
+  EXPECT_EQ(store_.GetDrive().GetUsedBytes(), used_bytes) << "old slots stay allocated";
+}
+
 TEST_F(CrashTest, DroppedBatchNeverReturns) {
   EXPECT_OK(
       Await(replica_->GetRecordLog().Append(MakeWrite(1, 0, MakeBytes(1, 2 * kSectorBytes)))));

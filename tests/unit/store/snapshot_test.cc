@@ -547,6 +547,31 @@ TEST_F(LayerTest, BlocksThatAreInheritedAfterATableReadErrorAreNotFreed) {
   EXPECT_EQ(store_.GetDrive().GetUsedBytes(), used_bytes - 2 * kBlockBytes);
 }
 
+// K1260. The second half of the span has never been written, and written zeros stay data.
+TEST_F(LayerTest, DISABLED_HolesThatAreInheritedAfterATableReadErrorAreCopiedAsHoles) {
+  const std::string zeros(kBlockBytes, '\0');
+  Write(0, old_bytes_);
+  TakeSnapshot();
+  Write(0, zeros);
+  const SnapshotId id = TakeSnapshot();
+  RunCheckpoint();
+  RestartAndFailOneRead();
+  Write(kBlockBytes, zeros);
+  RunCheckpoint();
+  ASSERT_TRUE(has_failed_read_);
+  const ImageBlocks blocks = *Await(replica_->GetBlockTransfer().ReadImage(
+      kWholeChunk, /*changed_after=*/0, 8 * kMiB, DamagePolicy::kFail, 0, id));
+  TestStore target_store(simulation_, store_.GetOptions());
+  const std::shared_ptr<StoredReplica> target = target_store.StartReplica(kChunk);
+  BlockTransfer& transfer = target->GetBlockTransfer();
+  EXPECT_OK(Await(transfer.BeginCopy(*Await(replica_->GetCheckpointer().CheckpointNow()))));
+  EXPECT_OK(Await(transfer.WriteImage(blocks)));
+  EXPECT_OK(Await(transfer.FinishCopy()));
+  EXPECT_EQ(target->GetState().allocated_bytes, kMiB) << "holes are copied as data";
+  EXPECT_TRUE(Await(target->GetReader().Read({0, 2 * kMiB}))->view() ==
+              zeros + zeros + old_bytes_.substr(2 * kBlockBytes) + std::string(kMiB, '\0'));
+}
+
 TEST_F(LayerTest, ReplicaIsLostWithLayerOrItsSummary) {
   Write(0, old_bytes_);
   TakeSnapshot();
