@@ -7,3 +7,5 @@
 **Fix.** It refuses both with `ENOLCK`. A socket cannot be opened, and a mount has no devices.
 
 **Test.** `test_fifo_locks_are_refused`, on Linux 6.1 and 6.12.
+
+**A later test.** An independent test of the clients (model-run) tried four kinds of lock on a FIFO in a guest, and all gave `ENOLCK`.

@@ -9,3 +9,5 @@
 **Fix.** All hold `revocations.lock` in the credential directory meanwhile. Its first mode caused [K1231](k1231-revocation-omitted-from-list.md).
 
 **Test.** `test_revocation_keeps_the_ids_of_a_concurrent_one`. The finder's reproduction needs up to 100 rounds, and is not kept.
+
+**A later test.** In an independent test of the fixes (model-run), all 57 concurrent revocations by two users reached the list.

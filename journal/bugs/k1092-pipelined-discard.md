@@ -11,3 +11,5 @@
 **Limit.** A failed write that no later request overlaps still needs a request that is first sent afterwards. The row of K651 names that wait.
 
 **Test.** `AcknowledgedDependentOfFailedWritesRestoresTheReport` fails without the fix.
+
+**A later test.** An independent test of the core (model-run) cancelled 1 to 20 writes with 1 to 5 discards before a witnessed merge, and 4 of 4 cases passed.

@@ -28,3 +28,5 @@ A call that is still waiting when the daemon stops gives `CLEAT_DISCONNECTED`.
 
 **Tests.** `test_marker_is_visible_after_writes_of_killed_process`, whose five variants with a path fail without this fix, and `SessionPropertyTest.WriteFollowsPathChangeOfKilledProcess`, which does too.
 `test_rename_of_killed_process_does_not_follow_later_call` covers the dropped request.
+
+**A later test.** An independent test of the clients (model-run) killed groups of three processes with queued writes, truncations and appends in 279 rounds, half of them with killed primaries, and saw no late change and no wait over 0.42 s; that was before the fix for requests with a path.

@@ -20,3 +20,5 @@ The hook that answers queries was attached before three others. A first `start` 
 **Fix.** That hook is attached last, and removed first. If a killed call has left the only complete set in the staging directory, the next one moves it into place instead of removing it, so mounts keep their guard.
 
 **Test.** `test_killed_start_leaves_no_incomplete_guard`, in a guest. It fails without the fix.
+
+**A later test.** An independent test of the clients (model-run) overlapped starts and a stop beside 7,090 AIO reads in a guest, and each of its 3 rounds had all 10 hooks; that was before the fix for a killed `start`.

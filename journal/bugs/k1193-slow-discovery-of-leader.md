@@ -1,4 +1,4 @@
-# K1193: a new leader can still take a running node for stopped
+# K1193: a new leader took a running node for stopped
 
 **Found by** an independent test of the controller (model-run). It is a remainder of [K1086](k1086-new-leader-lacks-reports.md).
 

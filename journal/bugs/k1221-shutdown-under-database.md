@@ -26,3 +26,5 @@
 `cleat-nbd@` and a file daemon with `--socket` need the drop-in. A mount that `mount -t cleat` has started from a shell ends with that shell's control group. No test shows those, because the suite has no guest with systemd.
 
 **Tests.** `test_shutdown_stops_unit_before_its_user` runs the units' commands, and fails without the fix. The finder's reboot with PostgreSQL passes too, as did one with a process that was attached to the file daemon.
+
+**A later test.** In that independent test of the fixes (model-run), the cases of K1300 and K1301 pass with their fixes.

@@ -34,3 +34,5 @@ That request announces the truncation. Until the thread's next request, no calle
 **Cost.** On a reader, each `getxattr`, as by `ls -l`, is now a request without a volume read. So is the one before a refused truncation, `chown` or write. Not measured.
 
 **Test.** `test_first_truncation_discards_new_mode`, which fails without the fix for `open` and for `access`.
+
+**A later test.** An independent test of the clients (model-run) checked modes and sizes 6,625 times beside five kinds of refused call, with and without passthrough, and found no fault.
