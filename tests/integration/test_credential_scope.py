@@ -89,12 +89,13 @@ def test_revocation_keeps_the_ids_of_a_concurrent_one(shared_cluster, directory)
     assert "Serial Number: 1085" in text and "Serial Number: 2085" in text
 
 
-def test_revocation_lock_admits_other_users(shared_cluster, directory):
-    """K1231. A lock file that root had created kept the directory's owner out."""
+def test_revocation_files_admit_other_users(shared_cluster, directory):
+    """K1231, K1305. A lock file or a list that root had created kept the directory's owner out."""
     own = shutil.copytree(shared_cluster.directory / "credentials", directory / "own",
                           ignore=shutil.ignore_patterns("*.lock"))
     shared_cluster.run("credentials", "revoke", "--dir", own, "--id", "0000000000001231")
     assert (own / "revocations.lock").stat().st_mode & 0o777 == 0o666
+    assert (own / "etcd-revoked.crl").stat().st_mode & 0o777 == 0o644
 
 
 def test_unwritable_etcd_list_is_reported(shared_cluster, directory):

@@ -91,7 +91,7 @@ Result<UniqueFd> CredentialDirectory::LockEtcdRevocationList() const {
 Status CredentialDirectory::RewriteEtcdRevocationList() const {
   CLEAT_ASSIGN_OR_RETURN(const UniqueFd lock, LockEtcdRevocationList());
   CLEAT_ASSIGN_OR_RETURN(const std::vector<uint64_t> credential_ids, ReadRevokedIds());
-  return WriteRevocationList(GetAuthority(kEtcdFiles), credential_ids, GetEtcdRevocationList());
+  return WriteRevokedIds(credential_ids);
 }
 
 Status CredentialDirectory::AddRevokedIds(std::span<const uint64_t> credential_ids) const {
@@ -101,7 +101,15 @@ Status CredentialDirectory::AddRevokedIds(std::span<const uint64_t> credential_i
     for (const uint64_t id : *recorded) merged.Add(id);
   }
   for (const uint64_t id : credential_ids) merged.Add(id);
-  return WriteRevocationList(GetAuthority(kEtcdFiles), merged.GetIds(), GetEtcdRevocationList());
+  return WriteRevokedIds(merged.GetIds());
+}
+
+Status CredentialDirectory::WriteRevokedIds(std::span<const uint64_t> credential_ids) const {
+  const fs::path path = GetEtcdRevocationList();
+  CLEAT_RETURN_IF_ERROR(WriteRevocationList(GetAuthority(kEtcdFiles), credential_ids, path));
+  // It has no secret, and the directory's owner must be able to read one that root has written.
+  if (chmod(path.c_str(), 0644) == 0) return {};
+  return Status::FromErrno(errno, fmt::format("cannot change the mode of {}", path.string()));
 }
 
 Result<std::vector<uint64_t>> CredentialDirectory::ReadRevokedIds() const {

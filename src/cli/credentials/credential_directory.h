@@ -64,6 +64,7 @@ class CredentialDirectory {
   Result<uint64_t> ReadId() const;
   // Hold it from the read of etcd's list until its replacement.
   Result<UniqueFd> LockEtcdRevocationList() const;
+  Status WriteRevokedIds(std::span<const uint64_t> credential_ids) const;
   // Creates a missing list, and converts one that release 0.2.0 stored.
   Status RewriteEtcdRevocationList() const;
   AuthorityFiles GetAuthority(const BundleFiles& files) const;
