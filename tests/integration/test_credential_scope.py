@@ -1,6 +1,7 @@
 """A credential reaches only its own cluster, and a revoked one does not reach etcd."""
 
 import fcntl
+import os
 import shutil
 import signal
 import subprocess
@@ -89,13 +90,14 @@ def test_revocation_keeps_the_ids_of_a_concurrent_one(shared_cluster, directory)
     assert "Serial Number: 1085" in text and "Serial Number: 2085" in text
 
 
-def test_revocation_files_admit_other_users(shared_cluster, directory):
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_revocation_by_root_keeps_the_owner(shared_cluster, directory):
     """K1231, K1305. A lock file or a list that root had created kept the directory's owner out."""
     own = shutil.copytree(shared_cluster.directory / "credentials", directory / "own",
                           ignore=shutil.ignore_patterns("*.lock"))
+    run_program("chown", "-R", "1234", own)
     shared_cluster.run("credentials", "revoke", "--dir", own, "--id", "0000000000001231")
-    assert (own / "revocations.lock").stat().st_mode & 0o777 == 0o666
-    assert (own / "etcd-revoked.crl").stat().st_mode & 0o777 == 0o644
+    assert [path.name for path in own.iterdir() if path.stat().st_uid != 1234] == []
 
 
 def test_unwritable_etcd_list_is_reported(shared_cluster, directory):

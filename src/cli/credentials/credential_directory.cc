@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "base/config_table.h"
 #include "base/files.h"
@@ -28,6 +29,14 @@ Status CreateLink(const fs::path& target, const fs::path& link) {
   if (!error) fs::create_symlink(absolute_target, link, error);
   if (!error) return {};
   return Status::FromErrno(error.value(), fmt::format("cannot link to {}", target.string()));
+}
+
+// A file that root has written must not keep out the owner of its directory. Only root may change
+// an owner, so a failure is no error.
+void InheritDirectoryOwner(const fs::path& path) {
+  if (struct stat directory = {}; stat(path.parent_path().c_str(), &directory) == 0) {
+    std::ignore = lchown(path.c_str(), directory.st_uid, directory.st_gid);
+  }
 }
 
 }  // namespace
@@ -81,10 +90,9 @@ Result<uint64_t> CredentialDirectory::ReadId() const {
 }
 
 Result<UniqueFd> CredentialDirectory::LockEtcdRevocationList() const {
-  Result<UniqueFd> lock = LockFile(path_ / "revocations.lock", kRevocationLockTimeout);
-  // A file that root has created must not keep out the owner of this private directory. The call
-  // fails for any user but the file's creator.
-  if (lock.ok()) std::ignore = fchmod(lock->get(), 0666);
+  const fs::path path = path_ / "revocations.lock";
+  CLEAT_ASSIGN_OR_RETURN(UniqueFd lock, LockFile(path, kRevocationLockTimeout));
+  InheritDirectoryOwner(path);
   return lock;
 }
 
@@ -107,9 +115,8 @@ Status CredentialDirectory::AddRevokedIds(std::span<const uint64_t> credential_i
 Status CredentialDirectory::WriteRevokedIds(std::span<const uint64_t> credential_ids) const {
   const fs::path path = GetEtcdRevocationList();
   CLEAT_RETURN_IF_ERROR(WriteRevocationList(GetAuthority(kEtcdFiles), credential_ids, path));
-  // It has no secret, and the directory's owner must be able to read one that root has written.
-  if (chmod(path.c_str(), 0644) == 0) return {};
-  return Status::FromErrno(errno, fmt::format("cannot change the mode of {}", path.string()));
+  InheritDirectoryOwner(path);
+  return {};
 }
 
 Result<std::vector<uint64_t>> CredentialDirectory::ReadRevokedIds() const {
