@@ -35,4 +35,5 @@ It also added 8 bytes to acknowledgments and statuses, with which seeds 20 and 5
 
 **Tests.** `FileSystemTest.LargeSerialWritesFitTheReserveOfFullDisks` accepts 48 MiB without the fix. The finder's reproduction of K1075 is not in the suite: it hung in 4 of the finder's 18 runs, but in none of 7 later runs without the fix, and none of 13 with it.
 The three `SharedReserveTest` cases run ten file systems on the simulated cluster, and each fails without K1076's fix. `ReserveHoldsOneWriteOfEachFileSystem` is the expected failure.
-`test_several_mounts_hang_full_cluster` hung in 10 of 10 runs before the fix.
+`test_several_mounts_hang_full_cluster` hung in 10 of 10 runs before the fix, and passed 10 of 10 with it.
+The fix caused [K1306](k1306-stalled-chunk-blocks-mount.md).
