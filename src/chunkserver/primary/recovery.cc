@@ -534,10 +534,10 @@ Task<bool> WaitForTimer(Clock& clock, const Task<>& timer, const Task<Status>& s
   co_return !start.IsDone();
 }
 
-}  // namespace
-
-Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, LogSync& sync,
-                                   WitnessExchange& witness) {
+// An earlier merge of `epoch` may have staged no-ops through `staged_seq`. The start makes those
+// live, so the log must include them.
+Task<Result<MergedLog>> MergeAndStartLog(Replica& replica, Epoch epoch, Grant grant, LogSync& sync,
+                                         WitnessExchange& witness, Seq staged_seq) {
   // F2. Otherwise a metadata restore could merge the forked log with those of the old members.
   while (grant.is_forced_recovery && !replica.CanVote()) {
     co_await Sleep(replica.GetContext().runtime.clock, kRecoveryRetryDelay);
@@ -568,6 +568,7 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
   }
   WriteRepetition repetition(replica, sync, witness, grant.min_writer_epoch);
   repetition.SkipUnwitnessedSeqs(log);
+  if (staged_seq > log.last_seq) AppendNoops(log, staged_seq - log.last_seq);
   const bool may_decline = grant.required_seals.empty();
   if (may_decline && replica.GetDeclinedGrantCount() == 0 && NeedsCopy(replica, log)) {
     CLEAT_COVER("lagging_replica_declined_grant");
@@ -601,7 +602,8 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
     const Status status = co_await start;
     if (witness.lacks_records && witness.report) {
       witness.report.reset();
-      co_return co_await RecoverLog(replica, epoch, std::move(grant), sync, witness);
+      co_return co_await MergeAndStartLog(replica, epoch, std::move(grant), sync, witness,
+                                          log.last_seq);
     }
     if (status.ok()) {
       // Followers have no other source, and the local checkpoint may be below the merged one.
@@ -630,6 +632,13 @@ Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, L
     spdlog::debug("chunk {}: recovery in epoch {} failed: {}", replica.GetChunk(), epoch, status);
     co_await Sleep(replica.GetContext().runtime.clock, kRecoveryRetryDelay);
   }
+}
+
+}  // namespace
+
+Task<Result<MergedLog>> RecoverLog(Replica& replica, Epoch epoch, Grant grant, LogSync& sync,
+                                   WitnessExchange& witness) {
+  return MergeAndStartLog(replica, epoch, std::move(grant), sync, witness, /*staged_seq=*/0);
 }
 
 }  // namespace cleat

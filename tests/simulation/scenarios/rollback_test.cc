@@ -488,7 +488,7 @@ TEST_F(EarlierCutTest, OldPrimaryClonesNoEarlierCut) {
 class WriteBeforeCutTest : public ScenarioTest {
  protected:
   // The other backup receives the records after the first write if `leaves_gap`, and else none.
-  void CheckSnapshotAfterRollback(bool leaves_gap) {
+  void CheckSnapshotAfterRollback(bool leaves_gap, bool pauses_primary = false) {
     StartCluster({}, /*cell_count=*/4, kBlockBytes);
     RecordedClient& writer = OpenClient(AccessMode::kWriter);
     RecordedClient& reader = OpenClient(AccessMode::kReader);
@@ -516,13 +516,24 @@ class WriteBeforeCutTest : public ScenarioTest {
     simulation.RunFor(10ms);
     std::ignore = writer.Write({1, 2});
     simulation.RunFor(5ms);
-    for (Node* node : {&primary, backups[0]}) node->machine.LosePower();
+    if (pauses_primary) {
+      primary.process->Pause();
+    } else {
+      primary.machine.LosePower();
+    }
+    backups[0]->machine.LosePower();
     backups[0]->ReplaceDisk(disk);
     cluster->GetReplicaMonitor().ForgetReplicas(ComputeNodeId(backups[0]->GetName()));
     cluster->GetMonitor().ObserveRollback();
     cluster->SetMessageFilter(nullptr);
     cluster->StartNode(*backups[0]);
     EXPECT_EQ(cluster->RunTask(writer.ResolveWrites(10s)).ok(), !leaves_gap);
+    if (pauses_primary) {
+      // The first record of the epoch then follows the start at once.
+      std::ignore = writer.Write({3, 4});
+      simulation.RunFor(100ms);
+      primary.process->Resume();
+    }
     cluster->StartNode(primary);
     const Result<SnapshotId> id = cluster->RunTask(std::move(creation));
     ASSERT_TRUE(IsOk(id.status()));
@@ -535,6 +546,11 @@ TEST_F(WriteBeforeCutTest, RepeatedWritePrecedesTheCut) { CheckSnapshotAfterRoll
 
 // K1211
 TEST_F(WriteBeforeCutTest, GapBeforeTheCutNeedsTheThirdMember) { CheckSnapshotAfterRollback(true); }
+
+// K1254. The third member answers in the epoch whose first merge has staged no-ops.
+TEST_F(WriteBeforeCutTest, SecondMergeOfAnEpochReusesNoSeq) {
+  CheckSnapshotAfterRollback(/*leaves_gap=*/true, /*pauses_primary=*/true);
+}
 
 // K1093. A lagging member copies a cut that the leader has not heard of, and its source stops.
 class CopiedCutTest : public ScenarioTest {
