@@ -18,4 +18,4 @@ The same mistake was in two other places, where a replica takes a stable `seq` i
 **Tests.** `ReplacementTest.LearnerKeepsItsCopyFromAnEpochThatNeverServed`, which was an expected failure, and `CopyTakesTheStableEpochOfItsSource`.
 
 **It also failed the mutation check now and then.** That check took the first failing seed that any worker reported, and failed if the seed also failed without the mutation. Seed 1751 with `scatter_writes,interrupt_recoveries` did, by this bug.
-The check now searches on after a seed that fails either way. It ignored this bug's violation until the fix.
+The check now takes the lowest failing seed, so its result is deterministic. That seed must pass without the mutation.
