@@ -46,3 +46,4 @@ def test_random_locks_end():
         process.send_signal(signal.SIGUSR1)
     outputs = [process.communicate()[0].strip() for process in processes]
     check_outcome(not blocked, f"expected all to end; {len(blocked)} are blocked: {outputs}")
+    assert all(process.returncode == 0 for process in processes), outputs

@@ -67,7 +67,8 @@ class FaultContext {
   DamageLimit damage_limit = DamageLimit::kOneNode;
   // The last machine that may have lost data.
   Node* damaged_node = nullptr;
-  bool damage_is_latent = false;  // The system may not have noticed it yet.
+  Node* rolled_back_node = nullptr;  // It was rolled back in the same fault as a `damaged_node`.
+  bool damage_is_latent = false;     // The system may not have noticed it yet.
   uint64_t damage_count = 0;
   // The original sizes of the truncated logs and images of `damaged_node`, by file name.
   std::map<std::string, uint64_t> truncated_file_sizes;

@@ -55,6 +55,7 @@ Task<> GiveUpNode(FaultContext& context, LostNode lost) {
 void DestroyNodes(FaultContext& context, const LostNodes& nodes) {
   context.volume.history.RecordLossOfTwoNodes();
   context.damaged_node = nodes[1].node;
+  context.rolled_back_node = nodes[0].earlier_boot ? nodes[0].node : nullptr;
   ++context.damage_count;
   for (const LostNode& lost : nodes) KillNode(context, *lost.node);
   for (const LostNode& lost : nodes) context.StartFault(GiveUpNode(context, lost));

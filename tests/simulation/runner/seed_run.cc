@@ -322,7 +322,8 @@ class SeedRun {
 
   Status EmptyDataDirectory(Node& node) {
     // A restore can forget that the operator has given up a node's later writes.
-    if (&node != faults_->damaged_node && !faults_->discarded_nodes.contains(node.GetName())) {
+    if (&node != faults_->damaged_node && &node != faults_->rolled_back_node &&
+        !faults_->discarded_nodes.contains(node.GetName())) {
       return {StatusCode::kCorruptData, "the status advises to empty the intact drive of node {}",
               node.GetName()};
     }
