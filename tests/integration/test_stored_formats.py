@@ -14,7 +14,8 @@ from harness.stored_cluster import (CLUSTER_FLAGS, generate_data, get_archive,
                                     list_data_directories, replace_stored_state, write_metadata)
 from harness.volume_data import CHUNK_BYTES, MIB, assert_pattern, write_pattern
 
-DISK_COUNTS = {get_archive(1): 1, get_archive(3): 2, get_archive(4): 1, get_archive(5): 1}
+DISK_COUNTS = {get_archive(1): 1, get_archive(3): 2, get_archive(4): 1, get_archive(5): 1,
+               get_archive("5-metadata-3"): 1}
 
 
 def replay_operations(operations):

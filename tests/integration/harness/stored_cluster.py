@@ -74,7 +74,7 @@ def save_archive(cluster: Cluster, contents: Path, archive: Path) -> None:
                 "--numeric-owner", "--file", archive, "--directory", contents, ".")
 
 
-def get_archive(version: int) -> Path:
+def get_archive(version: int | str) -> Path:
     return Path(__file__).parents[1] / "fixtures" / f"cluster-format-{version}.tar.xz"
 
 
