@@ -21,3 +21,6 @@ The other outcomes of a repeated write, such as a missing dependency, show that 
 A report has one more number for each write.
 
 **Tests.** Both of `WriteBeforeCutTest` fail without the IDs in the report. `LogExtensionTest` has K1212 and the limit. The two original tests pass; they depend on sleeps, and are not in the repository.
+
+**A later test.** An independent check of recorded histories (model-run) found no loss or wrong answer in 24 rounds with 793,004 writes, 1,458 kills, 93 rollbacks and 3,584 snapshots.
+Of its 739 probes, 4 stalled, all beside a chunkserver of 0.3.0: the logs of three match K1003, and one was not traced.

@@ -15,3 +15,5 @@
 **Not traced.** In seed 32562, the leader asked for a handover to the member that reached the witness, but granted each epoch to the same primary, until that member counted as down 0.6 s later.
 
 **Tests.** `CopyAfterSeveralForksIsKeptThroughAnother`, `PrimaryRemovesItsOwnForks` and `MemberOfTheMergeAbortsItsCopyAfterLaterMerges` fail without their fixes. Also `CombinesForksWithTheSameCheckpointFirst`.
+
+**A later test.** Eight rounds of [an independent check of recorded histories](k1211-k1212-repeated-writes-and-snapshots.md) (model-run) had these fixes and K1250's, and showed no loss, wrong answer or stalled probe.

@@ -15,3 +15,5 @@
 **Cost.** A few bytes in the summaries for each forced recovery. If etcd is lost just after one, before any of the chunk's nodes has saved its record, the chunk needs a forced recovery again.
 
 **Test.** `RecoveryEvidenceTest.ChunkOnOtherNodesHidesNoEarlierHistory`, which was an expected failure before the fix.
+
+**A later test.** The finder's case passes in 2 of 2 runs with the fix, and in that independent test (model-run), 12 restores after ordinary forced recoveries needed no second one.
