@@ -104,3 +104,20 @@ The first two commands of this page ran alternately with both commits, four time
 | 16 KiB writes/s at depth 64 | 51,331, 51,310, 53,353, 49,646 | 51,735, 52,061, 54,660, 55,396 |
 
 No cost is resolved. The runs at 24,000 writes/s were not repeated, and this covers neither a mount nor the file daemon.
+
+## Release 0.4.0
+
+The first two commands of this page, and two `dd` commands on a mount, ran alternately with both commits, three times each, on the same kind of machine, with the cluster on tmpfs. No read was wrong, and no request failed.
+
+| Measure | `c03c3123` | `a5d4592b` |
+| --- | --- | --- |
+| Small writes in the mix: p50, µs | 124, 137, 157 | 136, 130, 127 |
+| p99, µs | 377, 569, 510 | 444, 408, 416 |
+| 16 KiB writes/s at depth 64 | 47,521, 50,801, 44,455 | 46,234, 55,993, 52,875 |
+| Mount: 512 MiB with `bs=1M conv=fsync`, MB/s | 287, 781, 748 | 621, 762, 781 |
+| Mount: 5,000 appends with `bs=8k oflag=dsync`, MB/s | 30.4, 27.1, 33.1 | 28.0, 31.9, 28.8 |
+
+No cost is resolved. The file daemon, and the runs at 24,000 writes/s, were not measured.
+
+An earlier set of four runs each was disturbed by the host. Its p50 was 126, 154, 246 and 125 µs for `c03c3123`, whose virtual CPUs waited 5, 4, 57 and 20 s.
+For `a5d4592b` it was 6,062, 4,522, 330 and 130 µs, with waits of 143, 91, 26 and 0 s. In the table's runs, no wait exceeded 0.3 s.

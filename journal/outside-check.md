@@ -448,3 +448,16 @@ Both forms ran beside builds and other tests, at a load average of 30 to 110 on 
 | Long, `--duration 1800 --seed 1` | `c318a2ad` | Stopped after 100 s, by [an outdated harness](bugs/k1058-outside-check-readers.md) |
 | Power loss | `c318a2ad` | Passed: 20 scenarios, 156,000 acknowledged writes |
 | Long, the same flags | `a4477672`, with the corrected harness | Passed: 70 scenarios, 2.1 million acknowledged writes and 4.6 million reads. The longest write stall was 13.3 s |
+
+## Release 0.4.0
+
+Both forms ran on `207f5f2b`, beside the test suite and the simulator, at a load average of 30 to 170 on 32 cores.
+
+| Form | Result |
+| --- | --- |
+| Power loss | Passed: 22 scenarios, 178,000 acknowledged writes |
+| Long, `--duration 1800 --seed 1` | **Failed**, and was not repeated. In 163 scenarios, with 4.3 million acknowledged writes and 4.9 million reads, no data was lost, stale or torn. Five writes in one scenario exceeded the stall limit: [K1292](bugs/k1292-readers-starve-limited-writer.md) |
+
+An independent test of the core (model-run) had checked `c3115942` with its own clients and checker, which detected nine of nine planted violations. Its 43 rounds had 1.57 million writes, 1.12 million reads, 7,793 snapshots,
+2,761 kills, 146 pauses, 424 partitions, 186 power losses and 437 rollbacks. Durability, current reads, order, atomicity and fencing held. The consistency of snapshots did not, in four rounds:
+[K1211](bugs/k1211-k1212-repeated-writes-and-snapshots.md), which is fixed.

@@ -152,3 +152,8 @@ Seeds 16,001 to 100,000 and 1 to 12,000 ran on `3a1152c5`, with the correction f
 
 The default seeds cover slow nodes and handovers: of 500, 50 found a slow node and 350 had a direct handover. About 15,000 seeds with snapshots, on several commits, found
 [K601](bugs/k601-truncated-summary-unnoticed.md), [K602](bugs/k602-forced-recovery-deletes-smaller-snapshots.md) and [K603](bugs/k603-restore-revives-lost-snapshot.md).
+
+## Release 0.4.0
+
+Seeds 1 to 100,000 ran on `207f5f2b` in one run. Two failed, both with a chunk that did not serve, and none with a loss or a wrong answer: 26605 by [K922](bugs/k922-record-damaged-after-witnessed-start.md),
+and 59343 probably by [K1213](bugs/k1213-k1251-k1252-lifetime-of-forks.md). With `--faults clones`, [14 of 20,000](bugs/k1293-seeds-with-clones.md) failed.

@@ -17,3 +17,7 @@
 **Tests.** `CopyAfterSeveralForksIsKeptThroughAnother`, `PrimaryRemovesItsOwnForks` and `MemberOfTheMergeAbortsItsCopyAfterLaterMerges` fail without their fixes. Also `CombinesForksWithTheSameCheckpointFirst`.
 
 **A later test.** Eight rounds of [an independent check of recorded histories](k1211-k1212-repeated-writes-and-snapshots.md) (model-run) had these fixes and K1250's, and showed no loss, wrong answer or stalled probe.
+
+Seed 59343 of `207f5f2b` probably shows the limit above. Without any rollback, a member that had copied in an epoch which never served was excluded, although the log had its floor. That forks were combined there is inferred.
+
+**Leads of that test, by reading and not reproduced.** A member that is upgraded during an outage may be refused as a witness's partner, since K1210's fix takes an unserved sealed epoch as stable. An idle chunk's copy may begin again after both its source and its receiver restart.

@@ -13,6 +13,7 @@
 **What remains, by reading.** A client's report names no chunks, and nor does a recovery by 0.3.0. With only such evidence, another chunk's record still ends the wait. A node that has saved that record has normally saved the summary too. K8's row has this.
 
 **Cost.** A few bytes in the summaries for each forced recovery. If etcd is lost just after one, before any of the chunk's nodes has saved its record, the chunk needs a forced recovery again.
+By reading, so it may if the leader died between storing the list and changing the chunk, and the backup is older.
 
 **Test.** `RecoveryEvidenceTest.ChunkOnOtherNodesHidesNoEarlierHistory`, which was an expected failure before the fix.
 

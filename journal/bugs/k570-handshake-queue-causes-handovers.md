@@ -10,4 +10,6 @@
 
 **What remains.** The opening still took 25 s, against 24 s, because the handshakes are no faster. The runs with 200 and 600 chunkservers were not repeated, so their timeouts presumably remain. No test shows them: they need a whole machine.
 
+With 30 chunkservers, 80,000 chunks and a load average of 40 to 60, ten kills of the leader [changed no epoch](../../docs/scale.md#the-control-plane). The first runs at that size found [K1290](k1290-size-checks-overload-etcd.md).
+
 **Tests.** `ConnectorTest.AttemptIsQueuedUntilTheThreadStartsIt` and `CallMonitorTest.WaitForOwnHandshakesCountsAsProgress`, which fails with the fix disabled.

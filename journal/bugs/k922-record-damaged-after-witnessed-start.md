@@ -14,6 +14,6 @@
 and that member was rolled back to before its start. The three disks and the restored metadata are equal in both, and no listed writer speaks for the unlisted one. Dropping the record is right in the first, and silently loses a write that was read in the second.
 The record's bytes are gone in both, so only the consent to that loss is missing, which is what a forced recovery gives ([K641](k641-damaged-holder-ends-the-wait.md)).
 
-**So it does after the writer's death,** by the same two histories. Seed 26605 of an intermediate commit showed that, with all three members running. The status then names the damaged member: stop it, and run `cleat node remove`.
+**So it does after the writer's death,** by the same two histories. Seed 26605 of `207f5f2b` showed that, with all three members running. The status then names the damaged member: stop it, and run `cleat node remove`.
 
 **Tests.** `RecordThatIsDamagedAfterAWitnessedStartIsDropped` fails without the fix. `RecordThatIsDamagedAfterAWitnessedStartStopsNoRestoredChunk` is the expected failure.
