@@ -23,3 +23,8 @@ The first version of the unit test passed without the fix, because the checkpoin
 
 **A bug of the first version.** The simulator found it in one of 2,000 seeds with full disks. A copy replaced the failed checkpoint, whose records still counted as hiding the blocks that the copy had written, so those were freed.
 During a copy, the records now hide only blocks that it has not reached. `LayerTest.FailedCheckpointHidesNoCopiedBlock`.
+
+**A race in the test's setup** failed a run of CI. The test needs the merger's pause after three rounds, and wrote for 12 s to reach it. But a round begins only when the merger's
+retry, every 500 ms, finds no checkpoint running. In 24 runs the third round came between 1.5 and 13 s after the deletion, and once not at all: the merge then ended as soon as the writer was idle.
+The setup now writes until the third round's head exists and has contents, and begins again if a round completes the merge. The trigger and the assertion are unchanged.
+It passed 120 of 120 runs on a busy machine, and shows the bug on 0.3.0 in 8 of 8.

@@ -14,17 +14,40 @@ from testbed.units import MIB
 
 DATA_MIB, DISK_MIB = 200, 330
 RECOVERY_TIMEOUT_S = 60
+# kMaxHeadRounds of the store's merger, which then pauses for 60 s.
+HEAD_ROUND_COUNT = 3
 
 
 def list_images(cluster, name):
     return list(cluster.get_data_directory(name).glob("*.image"))
 
 
-def get_image_mib(cluster, name):
+def get_layer_sizes(cluster, name):
+    """Return the allocated bytes by layer number. Only the first layer's file has no number."""
     try:
-        return sum(path.stat().st_blocks * 512 for path in list_images(cluster, name)) // MIB
+        return {int(path.suffixes[-2][1:]) if len(path.suffixes) == 3 else 0:
+                path.stat().st_blocks * 512 for path in list_images(cluster, name)}
     except FileNotFoundError:  # A merge has ended.
-        return get_image_mib(cluster, name)
+        return get_layer_sizes(cluster, name)
+
+
+def get_image_mib(cluster, name):
+    return sum(get_layer_sizes(cluster, name).values()) // MIB
+
+
+def pause_merger(cluster, writer, name):
+    """Delete a snapshot, and write until the merger of node `name` has used up its rounds, each of
+    which adds a head. Return False if a round has completed the merge instead."""
+    cluster.run("snapshot", "create", "db", "nightly")
+    fill_range(writer, 4 * MIB, MIB)
+    assert poll_until(lambda: len(get_layer_sizes(cluster, name)) == 2), f"{name} has no cut"
+    last_head = max(get_layer_sizes(cluster, name)) + HEAD_ROUND_COUNT
+    cluster.run("snapshot", "delete", "db", "nightly")
+    while True:
+        fill_range(writer, 8 * MIB, MIB)
+        sizes = get_layer_sizes(cluster, name)
+        if len(sizes) == 1 or (len(sizes) == 2 and sizes.get(last_head, 0) >= MIB):
+            return len(sizes) == 2
 
 
 def test_merge_after_interrupted_discard():
@@ -43,12 +66,7 @@ def test_merge_after_interrupted_discard():
     cluster.wait_until_healthy()
     writer = Volume(is_writer=True, timeout_s=60)
     fill_range(writer, 4 * MIB, MIB)
-    cluster.run("snapshot", "create", "db", "nightly")
-    fill_range(writer, 4 * MIB, MIB)
-    cluster.run("snapshot", "delete", "db", "nightly")
-    deadline = time.monotonic() + 12
-    while time.monotonic() < deadline:
-        fill_range(writer, 8 * MIB, MIB)
+    assert poll_until(lambda: pause_merger(cluster, writer, backup)), "the merger does not pause"
     fill_range(writer, DATA_MIB * MIB, MIB)
     wait_for_empty_logs(cluster)
     log_step([path.stat().st_blocks * 512 // MIB for path in list_images(cluster, backup)])
