@@ -6,12 +6,15 @@
 | --- | --- | --- | --- | --- |
 | K1120 | 4 | A snapshot failed within a second, with all chunks serving | It failed with the pending one that it had waited for ([K668](k668-pending-snapshot.md)), however briefly | Fixed: only after a wait of 5 s, so it still ends within its command's 30 s |
 | K1121 | 1 | A shared layer that was truncated within its summaries was never replaced | A new clone expected only the size of an unfrozen image | Fixed: it takes the source's |
-| K1124 | 6 of 600 | An image had more blocks than its data | The old slots of partly written blocks are punched after the last sync, and a crash loses or undoes that | Open. A fix was built, and is not included: an update syncs its punches before it ends, and the one after an interrupted update punches the other slot of every block that it changes. It passed both tests, but its combination with the stepwise retry of K1062 was not verified in time |
+| K1124 | 6 of 600 | An image had more blocks than its data | The old slots of partly written blocks are punched after the last sync, and a crash loses or undoes that | Narrowed: an update syncs its punches before it ends. The one after an interrupted update punches the other slot of every block that it changes |
 
-**Tests.** `SnapshotTest.CreationSurvivesTheTimeoutOfASnapshotThatItHasBarelyWaitedFor`, `LayerTest.CloneFindsTruncationWithinTheSummary`, and for K1124 the expected failures `LayerTest.PowerLossKeepsNoOldSlot` and `CrashTest.RepeatedCheckpointFreesTheSlotThatItsFirstAttemptHasLeft`.
+**Tests.** `SnapshotTest.CreationSurvivesTheTimeoutOfASnapshotThatItHasBarelyWaitedFor`, `LayerTest.CloneFindsTruncationWithinTheSummary`, and for K1124 `LayerTest.PowerLossKeepsNoOldSlot` and `CrashTest.RepeatedCheckpointFreesTheSlotThatItsFirstAttemptHasLeft`, which both fail without its fix.
 `StructureDamageTest` damages each kind of stored structure on all members in turn, with a scrub between them. It found nothing.
 
-**Cost of that fix.** A third sync of the image in each checkpoint or copy step that leaves a slot, as a write of part of an existing block does. No request waits for it. It was not measured on a real disk.
+**What is left of K1124.** That covers an update which the next one repeats whole, as with a checkpoint. A review of the fix found three that are not: a repair whose table page is durable, a copy that resumes with a smaller batch, and a checkpoint that a full disk splits into steps.
+The first is the expected failure `CrashTest.InterruptedRepairKeepsNoOldSlot`, and the others are by reading. The state entry does not say which blocks an update changes, so a fix would have to punch the unused slots of the whole image after each crash.
+
+**Cost of K1124.** One more punch for each run of blocks in the first update after a crash or a failed update. A third sync of the image in each checkpoint or copy step that leaves a slot, as a write of part of an existing block does. No request waits for it. It was not measured on a real disk.
 With `--faults slowest_survivor` (K23), 13 of 400 seeds failed without it, and 12 with it.
 
 **A test that was wrong.** That sync gave `JitteryNetworkDeposesNoPrimary` another execution, in which it failed. It then failed with 20 of 40 seeds. In the traced one, the controller marked the delayed node slow and handed its primary over, as it should.

@@ -75,8 +75,6 @@ Task<Status> SlotReclaimer::FreeNextBlocks() {
   }
   if (status.ok()) status = co_await loads.Drain();
   if (status.ok()) status = co_await update.Commit();
-  // Otherwise a power loss could undo punches that the metadata no longer lists.
-  if (status.ok()) status = co_await update.Sync();
   CLEAT_CO_RETURN_IF_ERROR(image_.FinishUpdate(update, status, {}));
   freeing_range_ = rest;
   next.unfreed.range = EncloseRanges(rest, next_freeing_range_);

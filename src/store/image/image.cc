@@ -481,6 +481,14 @@ Task<Result<BlockFragments>> Image::ReadFragments(uint64_t offset) {
   co_return fragments;
 }
 
+Task<bool> Image::IsHole(uint64_t offset) {
+  const OperationBarrier::Token token = stack_.GetReaders().BeginOperation();
+  Image* const owner = co_await FindBlockOwner(offset);
+  if (!owner->IsMapped(offset / kTablePageSpanBytes)) co_return false;
+  const auto page = co_await owner->LoadPage(offset / kTablePageSpanBytes);
+  co_return page.ok() && (*page)->table.GetState(offset) == BlockState::kHole;
+}
+
 Task<MergedSeqs> Image::FindMergedSeqs(uint64_t offset) {
   const OperationBarrier::Token token = stack_.GetReaders().BeginOperation();
   if (Image* const owner = co_await FindBlockOwner(offset); owner != this) {

@@ -127,6 +127,9 @@ class Image {
   // Returns what is intact of the block at `offset`, in any state. Fails with kIoError if it is
   // unreadable.
   Task<Result<BlockFragments>> ReadFragments(uint64_t offset);
+  // Whether the table that decides the block's contents lists a hole. FindRun reports such a block
+  // as data if it was inherited from an unreadable table page (Y2).
+  Task<bool> IsHole(uint64_t offset);
   // See TablePage::GetMergedSeqs. Returns zeros if the table page is unreadable.
   Task<MergedSeqs> FindMergedSeqs(uint64_t offset);
   // Reads from disk the table pages of the span `range`, except those that are pinned. All reads

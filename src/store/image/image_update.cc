@@ -181,8 +181,10 @@ void ImageUpdate::SetBlock(TablePage& table, uint64_t offset, BlockState state,
   if (state == BlockState::kDamaged) damage_.Insert({offset, kBlockBytes});
   added_block_count_ += int64_t{IsAllocated(state)} - int64_t{IsAllocated(old_state)};
   if (is_freed || MayUseBothSlots(state)) return;
+  // An interrupted update may have written the table, and not punched the slot that the block left.
+  const bool may_use_both_slots = MayUseBothSlots(old_state) || image_.was_interrupted_;
   const auto frees_slot = [&](BlockState slot) {
-    return state != slot && (old_state == slot || MayUseBothSlots(old_state));
+    return state != slot && (old_state == slot || may_use_both_slots);
   };
   if (frees_slot(BlockState::kPrimarySlot)) AddBlock(old_primary_slots_, offset);
   if (frees_slot(BlockState::kAlternateSlot)) AddBlock(old_alternate_slots_, offset);
@@ -532,7 +534,9 @@ Task<Status> ImageUpdate::FreeOldSlots() {
   }
   old_primary_slots_.clear();
   old_alternate_slots_.clear();
-  co_return co_await punches.Drain();
+  CLEAT_CO_RETURN_IF_ERROR(co_await punches.Drain());
+  // Otherwise a power loss could undo the punches, which nothing repeats once the update has ended.
+  co_return co_await Sync();
 }
 
 void ImageUpdate::Abort() {

@@ -100,8 +100,6 @@ class ImageUpdate {
   Task<Status> UpgradeNextPages();
   // Makes the changes durable and updates the image's summary.
   Task<Status> Commit();
-  // After Commit, makes its punches durable.
-  Task<Status> Sync();
   void Abort();
 
   // The blocks that the update has found or left damaged, or could not read.
@@ -126,6 +124,7 @@ class ImageUpdate {
   Task<Status> WritePages(uint64_t first_index, const Pages& pages);
   Task<> PunchSlots(ByteRange range, TaskWindow& punches);
   Task<Status> WriteTable();
+  Task<Status> Sync();
   Task<Status> WriteFile(uint64_t file_offset, Buffer bytes, Durability durability);
   void InstallPages();
   void CollectDamage(uint64_t page_index, const TablePage& table);

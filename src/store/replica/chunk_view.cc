@@ -211,6 +211,11 @@ Task<std::optional<ExpectedChecksum>> ChunkView::FindExpectedChecksum(uint64_t o
   co_return co_await image_.FindExpectedChecksum(offset);
 }
 
+Task<bool> ChunkView::IsHole(uint64_t offset) const {
+  if (!overlay_.FindAll({offset, kBlockBytes}).empty()) co_return false;
+  co_return co_await image_.IsHole(offset);
+}
+
 Task<Result<BlockFragments>> ChunkView::ReadFragments(uint64_t offset) const {
   const ByteRange block{offset, kBlockBytes};
   const Extents extents = overlay_.FindAll(block);

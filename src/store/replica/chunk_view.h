@@ -51,6 +51,8 @@ class ChunkView {
   std::optional<OverlayRun> FindOverlayRun(uint64_t offset) const;
   // As Image::FindExpectedChecksum. Returns nothing for a block that the overlay changes.
   Task<std::optional<ExpectedChecksum>> FindExpectedChecksum(uint64_t offset) const;
+  // As Image::IsHole. Returns false for a block that the overlay changes.
+  Task<bool> IsHole(uint64_t offset) const;
   // As Image::ReadFragments, with the overlay.
   Task<Result<BlockFragments>> ReadFragments(uint64_t offset) const;
 

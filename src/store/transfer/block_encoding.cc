@@ -58,6 +58,14 @@ Task<Status> ExportRun(const ChunkView& view, TransferRun& run, char* output,
   }
   exported.partly_damaged_offsets.merge(ListPartlyDamagedBlocks(blocks));
   exported.has_read_error |= blocks.has_read_error;
+  for (uint64_t offset = 0; offset < run.range.length; offset += kBlockBytes) {
+    const ByteRange block{run.range.offset + offset, kBlockBytes};
+    if (!IsAllZeros(blocks.bytes.view().substr(offset, kBlockBytes)) ||
+        exported.damage.Contains(block)) {
+      continue;
+    }
+    if (co_await view.IsHole(block.offset)) exported.holes.Insert(block);
+  }
   run.data_crc = ComputeCrc32c(blocks.bytes.view());
   std::ranges::copy(blocks.bytes.view(), output);
   co_return Status();
@@ -92,10 +100,10 @@ void EncodeRuns(ImageBlocks& blocks, const std::vector<TransferRun>& runs, uint3
   std::ranges::copy(run_bytes, std::ranges::copy(ViewBytes(header), blocks.encoded.data()).out);
 }
 
-// Encodes `runs`, whose bytes are `data`, with the blocks of `exported.damage` as runs of their
-// own.
-Task<Status> EncodeWithDamage(const ChunkView& view, ExportedBlocks& exported,
-                              const std::vector<TransferRun>& runs, std::string_view data) {
+// Encodes `runs`, whose bytes are `data`, with the blocks of `exported.damage` and `exported.holes`
+// as runs of their own.
+Task<Status> SplitAndEncodeRuns(const ChunkView& view, ExportedBlocks& exported,
+                                const std::vector<TransferRun>& runs, std::string_view data) {
   std::map<uint64_t, Task<std::optional<ExpectedChecksum>>> checksums;  // By offset.
   for (const ByteRange range : exported.damage.GetRanges()) {
     for (uint64_t offset = range.offset; offset < range.end(); offset += kBlockBytes) {
@@ -110,7 +118,8 @@ Task<Status> EncodeWithDamage(const ChunkView& view, ExportedBlocks& exported,
     for (uint64_t offset = 0; offset < run.GetDataBytes(); offset += kBlockBytes) {
       const ByteRange block{run.range.offset + offset, kBlockBytes};
       const auto damaged = checksums.find(block.offset);
-      const RunType type = damaged == checksums.end() ? RunType::kData : RunType::kDamaged;
+      const RunType intact_type = exported.holes.Contains(block) ? RunType::kHole : RunType::kData;
+      const RunType type = damaged == checksums.end() ? intact_type : RunType::kDamaged;
       if (exported.partly_damaged_offsets.contains(block.offset)) {
         const auto fragments = co_await view.ReadFragments(block.offset);
         if (fragments.ok()) {
@@ -132,7 +141,7 @@ Task<Status> EncodeWithDamage(const ChunkView& view, ExportedBlocks& exported,
       if (offset == 0 || parts.back().type != type)
         parts.push_back({{block.offset}, run.seq, type});
       parts.back().range.length += kBlockBytes;
-      if (type == RunType::kDamaged) continue;
+      if (type != RunType::kData) continue;
       const std::string_view bytes = data.substr(offset, kBlockBytes);
       parts.back().data_crc = ComputeCrc32c(bytes, parts.back().data_crc);
       intact_data += bytes;
@@ -140,7 +149,8 @@ Task<Status> EncodeWithDamage(const ChunkView& view, ExportedBlocks& exported,
     data.remove_prefix(run.GetDataBytes());
   }
   std::ranges::copy(intact_data, AllocateTransfer(exported.blocks, parts).data());
-  EncodeRuns(exported.blocks, parts, kDamageTransferVersion);
+  EncodeRuns(exported.blocks, parts,
+             exported.damage.IsEmpty() ? kTransferFormatVersion : kDamageTransferVersion);
   co_return Status();
 }
 
@@ -233,10 +243,10 @@ Task<Result<ExportedBlocks>> ExportBlocks(const ChunkView& view, const Checkpoin
   }
   if (policy != DamagePolicy::kOmitData)
     CLEAT_CO_RETURN_IF_ERROR(CheckUnscannedRuns(scan.runs, exported));
-  if (exported.damage.IsEmpty()) {
+  if (exported.damage.IsEmpty() && exported.holes.IsEmpty()) {
     EncodeRuns(exported.blocks, runs, kTransferFormatVersion);
-  } else if (policy == DamagePolicy::kMark) {
-    CLEAT_CO_RETURN_IF_ERROR(co_await EncodeWithDamage(view, exported, runs, data.view()));
+  } else if (exported.damage.IsEmpty() || policy == DamagePolicy::kMark) {
+    CLEAT_CO_RETURN_IF_ERROR(co_await SplitAndEncodeRuns(view, exported, runs, data.view()));
   }
   co_return exported;
 }

@@ -18,6 +18,7 @@ struct ExportedBlocks {
   RangeSet damage;                            // If there is any, `blocks` is valid only with kMark.
   bool has_read_error = false;                // As in VerifiedBytes.
   std::set<uint64_t> partly_damaged_offsets;  // Of the blocks of `damage` that have intact bytes.
+  RangeSet holes;  // That the scan has listed as data. See Image::IsHole.
 };
 
 // See BlockTransfer::ReadImage. `blocks` has the block-aligned range and the seq values.

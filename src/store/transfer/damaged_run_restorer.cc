@@ -19,6 +19,8 @@ namespace {
 void RestoreRun(ImportedRun& run, Buffer block) {
   run.data = run.fragments ? run.fragments->MergeWith(block.view()) : std::move(block);
   run.is_damaged = false;
+  // The checksum of zeros is also that of a hole whose table entry is damaged.
+  if (!run.fragments && IsAllZeros(run.data.view())) run = {{run.range, run.seq}};
 }
 
 // `base` is what the source had before its fragments were damaged. The run stays damaged.

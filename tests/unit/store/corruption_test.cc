@@ -138,7 +138,7 @@ TEST_F(CorruptionTest, ZeroedTableIsNotHoleAndCanBeRepaired) {
 }
 
 // K1261. The flipped bit is in the first table sector, which has 60 holes.
-TEST_F(CorruptionTest, DISABLED_HolesOfDamagedTableSectorAreCopiedAsHoles) {
+TEST_F(CorruptionTest, HolesOfDamagedTableSectorAreCopiedAsHoles) {
   WriteImageContents();
   GetDrive().CorruptByte(store_.GetImageFileName(), 4);
   Restart();
@@ -149,7 +149,7 @@ TEST_F(CorruptionTest, DISABLED_HolesOfDamagedTableSectorAreCopiedAsHoles) {
   EXPECT_OK(Await(copy->GetBlockTransfer().BeginCopy({last_seq_, RequestTable()})));
   EXPECT_OK(Await(copy->GetBlockTransfer().WriteImage(blocks)));
   EXPECT_OK(Await(copy->GetBlockTransfer().FinishCopy()));
-  EXPECT_EQ(copy->GetState().allocated_bytes, contents_.size()) << "holes are copied as data";
+  EXPECT_EQ(copy->GetState().allocated_bytes, contents_.size());
   const Result<Buffer> holes = Await(copy->GetReader().Read({contents_.size(), kMiB}));
   EXPECT_TRUE(holes.ok() && holes->view() == std::string(kMiB, '\0'));
 }

@@ -9,23 +9,33 @@
 namespace cleat {
 namespace {
 
+bool IsPunch(const DiskOperation& operation) {
+  return operation.type == DiskOperationType::kPunchHole;
+}
+
 class CrashTest : public StoreFixture {
  protected:
   CrashTest() : StoreFixture({.log_bytes = kMiB, .cache_bytes = 0}) {}
 
-  // Starts a checkpoint, and kills the process at the first image operation that `filter` holds.
-  void KillDuringCheckpoint(DiskFilter filter) {
+  // Calls `start`, and kills the process at the first image operation that `filter` holds.
+  template <typename Start>
+  void KillDuringOperation(Start start, DiskFilter filter) {
     store_.GetDrive().SetFilter([&](const DiskOperation& operation) {
       return operation.file_name.ends_with(".image") && filter(operation);
     });
-    const Task<Result<Checkpoint>> checkpoint = replica_->GetCheckpointer().CheckpointNow();
+    const auto task = start();
     simulation_.RunFor(1s);
-    EXPECT_FALSE(checkpoint.IsDone());
+    EXPECT_FALSE(task.IsDone());
     store_.GetDrive().SetFilter(nullptr);
     store_.Crash(/*loses_power=*/false);
     store_.BeginOpen();
     EXPECT_OK(store_.FinishOpen());
     replica_ = store_->FindReplica(kChunk);
+  }
+
+  void KillDuringCheckpoint(DiskFilter filter) {
+    KillDuringOperation([this] { return replica_->GetCheckpointer().CheckpointNow(); },
+                        std::move(filter));
   }
 
   void CopyChangedBlocks(StoredReplica& source, StoredReplica& target) {
@@ -150,20 +160,33 @@ TEST_F(CrashTest, UnsyncedTableIsSyncedBeforeItsOldSlotIsReused) {
 }
 
 // K1124. The second write takes the alternate slot, and the third returns to the primary one.
-TEST_F(CrashTest, DISABLED_RepeatedCheckpointFreesTheSlotThatItsFirstAttemptHasLeft) {
+TEST_F(CrashTest, RepeatedCheckpointFreesTheSlotThatItsFirstAttemptHasLeft) {
   Write(0, block_);
   RunCheckpoint();
   const uint64_t used_bytes = store_.GetDrive().GetUsedBytes();
   Write(10, "partial");
   RunCheckpoint();
   Write(0, block_);
-  KillDuringCheckpoint([](const DiskOperation& operation) {
-    return operation.type == DiskOperationType::kPunchHole;
-  });
+  KillDuringCheckpoint(IsPunch);
   replica_->GetCheckpointer().SetStableSeq(last_seq_);
   RunCheckpoint();
   EXPECT_TRUE(Read({0, kBlockBytes}) == block_);
-  EXPECT_EQ(store_.GetDrive().GetUsedBytes(), used_bytes) << "old slots stay allocated";
+  EXPECT_EQ(store_.GetDrive().GetUsedBytes(), used_bytes);
+}
+
+// K1124. Nothing repeats a repair whose table page is durable.
+TEST_F(CrashTest, DISABLED_InterruptedRepairKeepsNoOldSlot) {
+  Write(0, block_);
+  RunCheckpoint();
+  const uint64_t used_bytes = store_.GetDrive().GetUsedBytes();
+  BlockTransfer& transfer = replica_->GetBlockTransfer();
+  const ImageBlocks blocks = *Await(transfer.ReadImage({0, kBlockBytes}, std::nullopt, kMiB));
+  KillDuringOperation([&] { return transfer.WriteImage(blocks); }, IsPunch);
+  Write(kBlockBytes, block_);
+  RunCheckpoint();
+  ASSERT_TRUE(Read({0, 2 * kBlockBytes}) == block_ + block_);
+  EXPECT_EQ(store_.GetDrive().GetUsedBytes(), used_bytes + kBlockBytes)
+      << "old slots stay allocated";
 }
 
 TEST_F(CrashTest, DroppedBatchNeverReturns) {

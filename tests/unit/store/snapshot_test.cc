@@ -548,7 +548,7 @@ TEST_F(LayerTest, BlocksThatAreInheritedAfterATableReadErrorAreNotFreed) {
 }
 
 // K1260. The second half of the span has never been written, and written zeros stay data.
-TEST_F(LayerTest, DISABLED_HolesThatAreInheritedAfterATableReadErrorAreCopiedAsHoles) {
+TEST_F(LayerTest, HolesThatAreInheritedAfterATableReadErrorAreCopiedAsHoles) {
   const std::string zeros(kBlockBytes, '\0');
   Write(0, old_bytes_);
   TakeSnapshot();
@@ -567,7 +567,7 @@ TEST_F(LayerTest, DISABLED_HolesThatAreInheritedAfterATableReadErrorAreCopiedAsH
   EXPECT_OK(Await(transfer.BeginCopy(*Await(replica_->GetCheckpointer().CheckpointNow()))));
   EXPECT_OK(Await(transfer.WriteImage(blocks)));
   EXPECT_OK(Await(transfer.FinishCopy()));
-  EXPECT_EQ(target->GetState().allocated_bytes, kMiB) << "holes are copied as data";
+  EXPECT_EQ(target->GetState().allocated_bytes, kMiB);
   EXPECT_TRUE(Await(target->GetReader().Read({0, 2 * kMiB}))->view() ==
               zeros + zeros + old_bytes_.substr(2 * kBlockBytes) + std::string(kMiB, '\0'));
 }
@@ -635,7 +635,7 @@ TEST_F(LayerTest, PartialDiscardsDelayNoCheckpointOfAFullDisk) {
 }
 
 // K1124
-TEST_F(LayerTest, DISABLED_PowerLossKeepsNoOldSlot) {
+TEST_F(LayerTest, PowerLossKeepsNoOldSlot) {
   Write(0, old_bytes_);
   RunCheckpoint();
   const uint64_t used_bytes = store_.GetDrive().GetUsedBytes();
