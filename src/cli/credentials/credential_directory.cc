@@ -2,14 +2,13 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_join.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include "base/config_table.h"
 #include "base/files.h"
 #include "base/parse.h"
 #include "cli/admin_session.h"
 #include "cli/file_lock.h"
+#include "cli/file_owner.h"
 #include "io/tls/authority_trust.h"
 #include "rpc/revocation_list.h"
 
@@ -29,14 +28,6 @@ Status CreateLink(const fs::path& target, const fs::path& link) {
   if (!error) fs::create_symlink(absolute_target, link, error);
   if (!error) return {};
   return Status::FromErrno(error.value(), fmt::format("cannot link to {}", target.string()));
-}
-
-// A file that root has written must not keep out the owner of its directory. Only root may change
-// an owner, so a failure is no error.
-void InheritDirectoryOwner(const fs::path& path) {
-  if (struct stat directory = {}; stat(path.parent_path().c_str(), &directory) == 0) {
-    std::ignore = lchown(path.c_str(), directory.st_uid, directory.st_gid);
-  }
 }
 
 }  // namespace

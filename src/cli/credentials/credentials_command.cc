@@ -7,6 +7,7 @@
 #include "base/parse.h"
 #include "cli/admin_session.h"
 #include "cli/credentials/credential_directory.h"
+#include "cli/file_owner.h"
 #include "cli/report.h"
 #include "controller/metadata/cluster_history.h"
 #include "io/tls/authority_trust.h"
@@ -260,6 +261,9 @@ Status RotateBundle(const GlobalOptions& global, const CredentialOptions& option
   CLEAT_RETURN_IF_ERROR(directory.CheckOwnsCredential(files, options.bundle / files.credential));
   CLEAT_ASSIGN_OR_RETURN(const std::vector<uint64_t> previous_ids,
                          ReadCredentialIds(options.bundle));
+  const std::array owner_guards = {FileOwnerGuard(options.bundle / kClusterFiles.credential),
+                                   FileOwnerGuard(options.bundle / kEtcdFiles.credential),
+                                   FileOwnerGuard(options.bundle / kEtcdRevocationListName)};
   CLEAT_ASSIGN_OR_RETURN(
       const CertificateInfo info,
       is_etcd_member
@@ -311,7 +315,10 @@ Status RevokeCredential(const GlobalOptions& arguments, const CredentialOptions&
     return {StatusCode::kInvalidArgument, "exactly one of PATH and --id is required"};
   }
   std::vector<uint64_t> ids = {options.credential_id};
+  bool opens_etcd = false;  // Unknown for an ID.
   if (!options.bundle.empty()) {
+    CLEAT_ASSIGN_OR_RETURN(const CertificateInfo info, ReadCredential(options.bundle));
+    opens_etcd = info.identity.role == Role::kController;  // An etcd member's has that role too.
     CLEAT_ASSIGN_OR_RETURN(ids, ReadCredentialIds(options.bundle));
     CLEAT_RETURN_IF_ERROR(CheckBundleIsTrusted(global, options));
   }
@@ -323,9 +330,6 @@ Status RevokeCredential(const GlobalOptions& arguments, const CredentialOptions&
   const std::string id = FormatHexadecimalId(ids[0]);
   ReportJson report = {{"credential_id", id}, {"revoked", true}};
   ReportRows rows = {{fmt::format("Credential {} was revoked", id)}};
-  // Only a bundle shows whether the credential opens etcd.
-  const bool opens_etcd =
-      !options.bundle.empty() && FileExists(GetBundlePath(options.bundle) / kEtcdFiles.credential);
   const Result<CredentialDirectory> directory = FindDirectory(global, options);
   const Result<fs::path> list =
       directory.ok() ? UpdateEtcdRevocationList(global, *directory) : directory.status();
