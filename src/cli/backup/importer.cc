@@ -174,12 +174,15 @@ Status Importer::CheckTarget(const proto::SnapshotList& list) {
     return {StatusCode::kAlreadyExists, "snapshot {}@{} already exists, and is {}the stream's",
             name, snapshot->name(), IsStreamSnapshot(snapshot) ? "" : "not "};
   }
-  if (header_.IsIncremental() &&
-      !FindListedSnapshot(list, &proto::Snapshot::identity, header_.base.identity)) {
-    return {StatusCode::kConflict,
-            "the stream has only the changes since snapshot {} with the identity {:016x}, which "
-            "volume {} lacks",
-            header_.base.name, header_.base.identity, name};
+  if (header_.IsIncremental()) {
+    const auto* base = FindListedSnapshot(list, &proto::Snapshot::identity, header_.base.identity);
+    if (base == nullptr) {
+      return {StatusCode::kConflict,
+              "the stream has only the changes since snapshot {} with the identity {:016x}, which "
+              "volume {} lacks",
+              header_.base.name, header_.base.identity, name};
+    }
+    base_size_bytes_ = base->size_bytes();
   }
   if (const int count = CountOrdinarySnapshots(list); count + 2 > kMaxSnapshotsPerVolume) {
     return {StatusCode::kTooLarge,
@@ -231,6 +234,10 @@ Status Importer::WriteExtents() {
   ProgressTracker tracker;
   const auto writer = session_.Construct<ExtentWriter>(*volume_, tracker);
   std::vector<Extent> batch;
+  // The stream has no changes beyond its own size.
+  if (base_size_bytes_ > header_.size_bytes) {
+    batch.push_back({{header_.size_bytes, base_size_bytes_ - header_.size_bytes}});
+  }
   for (uint64_t batch_bytes = 0;;) {
     CLEAT_ASSIGN_OR_RETURN(std::optional<Extent> extent, stream_.ReadExtent());
     if (size_bytes < header_.size_bytes &&

@@ -53,8 +53,9 @@ class Importer {
   const StreamHeader& header_;
   TransferProgress& progress_;
   bool has_created_volume_ = false;
-  bool keeps_guard_ = false;  // The volume has never had complete contents.
-  bool has_opened_ = false;   // Under `guard_`.
+  bool keeps_guard_ = false;      // The volume has never had complete contents.
+  bool has_opened_ = false;       // Under `guard_`.
+  uint64_t base_size_bytes_ = 0;  // From CheckTarget. Zero for a full stream.
   proto::Snapshot guard_;
   proto::ImportClaim claim_;
   LoopPointer<Volume> volume_;

@@ -8,14 +8,14 @@ import time
 from pathlib import Path
 
 from harness.command import CLEAT
-from testbed.client import OpenError, Volume, fill_range
+from testbed.client import OpenError, Volume, describe_page, fill_range, write_and_close
 from testbed.cluster import CHUNKSERVERS, Cluster, start_cluster
 from testbed.conditions import wait_for_empty_logs
 from testbed.disks import list_free_mib, restart_on_disk
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import LoggedProcess, get_output, pause_processes
 from testbed.timing import poll_until
-from testbed.units import GIB, KIB, MIB
+from testbed.units import GIB, KIB, MIB, PAGE_SIZE
 
 # The importer submits its extents in batches of this size.
 BATCH_SIZE = 16 * MIB
@@ -346,3 +346,45 @@ def test_overwriting_import_that_fills_disks_is_cancelled():
     check_outcome(contents == "m" * (data_size // MIB),
                   f"""expected only "m" in each MiB; the import gave {error[-300:]}, and the volume
                   gave {contents}""")
+
+
+def test_import_of_smaller_snapshot_keeps_data_of_base():
+    """K1364: `mirror` has 18 GiB, and imports snapshots of 12 GiB. Between two of them, it takes
+    snapshot `local` with a page at 15 GiB, and discards that page. `copy` imports `local`, and the
+    changes from it to the next imported snapshot. Control: the source has 18 GiB too."""
+    cluster = start_cluster()
+    cluster.create_volume("db", "18GiB" if IS_CONTROL else "12GiB")
+    cluster.create_volume("mirror", "18GiB")
+    tail_offset = 15 * GIB
+
+    def transfer_snapshot(source, target, *flags):
+        path = cluster.root / source
+        cluster.run("snapshot", "export", source, path, *flags)
+        cluster.run("snapshot", "import", path, target)
+
+    def read_page(name, offset):
+        volume = Volume(name)
+        status, data = volume.read_range(offset, PAGE_SIZE)
+        volume.close_volume()
+        assert status == "ok", status
+        return describe_page(data)
+
+    for name in ("monday", "tuesday"):
+        write_and_close({0: name})
+        cluster.run("snapshot", "create", "db", name)
+    transfer_snapshot("db@monday", "mirror")
+    write_and_close({tail_offset: "discarded"}, "mirror")
+    cluster.run("snapshot", "create", "mirror", "local")
+    writer = Volume("mirror", is_writer=True)
+    assert writer.discard_range(tail_offset, MIB) == "ok"
+    writer.close_volume()
+    transfer_snapshot("db@tuesday", "mirror", "--since", "monday")
+
+    transfer_snapshot("mirror@local", "copy")
+    transfer_snapshot("mirror@tuesday", "copy", "--since", "local")
+    assert "discarded" in read_page("copy@local", tail_offset)
+    assert "tuesday" in read_page("copy@tuesday", 0)
+    cluster.run("volume", "clone", "copy@tuesday", "clone")
+    cluster.run("volume", "resize", "clone", "--size", "18GiB")
+    pages = {name: read_page(name, tail_offset) for name in ("mirror", "copy", "clone")}
+    check_outcome(set(pages.values()) == {"zeros"}, f"expected zeros at 15 GiB; got {pages}")
