@@ -40,7 +40,7 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolume(std::string name, Acces
 
 Task<Result<std::unique_ptr<Volume>>> Client::OpenVolumeOnce(std::string name, AccessMode mode,
                                                              Duration timeout,
-                                                             OpenCondition condition) {
+                                                             OpenCondition& condition) {
   const Clock& clock = connections_->GetClock();
   const Instant deadline = clock.Now() + timeout;
   const uint64_t handle_id = connections_->GenerateId() | 1;
@@ -66,6 +66,10 @@ Task<Result<std::unique_ptr<Volume>>> Client::OpenVolumeOnce(std::string name, A
   }
   CLEAT_CO_RETURN_IF_ERROR(response.status());
   const proto::VolumeRoutes& routes = *response;
+  if (condition.writer_epoch) {
+    condition.volume_id = {routes.volume_id()};
+    condition.writer_epoch = routes.writer_epoch();
+  }
   use.set_volume_id(routes.volume_id());
   use.set_cluster_id(routes.cluster_id());
   if (request.as_writer()) use.set_writer_epoch(routes.writer_epoch());

@@ -51,9 +51,10 @@ class Client {
   Task<> WaitForCloseReports();
 
  private:
-  // Fails with kAlreadyExists if the writer epoch may belong to another writer.
+  // Fails with kAlreadyExists if the writer epoch may belong to another writer. Updates
+  // `condition`, so that a repetition does not take this attempt for another writer's open.
   Task<Result<std::unique_ptr<Volume>>> OpenVolumeOnce(std::string name, AccessMode mode,
-                                                       Duration timeout, OpenCondition condition);
+                                                       Duration timeout, OpenCondition& condition);
 
   std::string description_;
   std::unique_ptr<ClusterConnections> connections_;

@@ -109,6 +109,38 @@ class LateRequestTest : public ClusterTest {
         .status();
   }
 
+  // Sends an attempt to create a snapshot of "v", with the writer's credential `credential_id`.
+  Status SendCopyAsWriter(uint64_t credential_id, const proto::ChangeTicket& ticket) {
+    TestCaller& writer =
+        ConnectAs({.role = Role::kWriter, .volume = {volume_id_}, .credential_id = credential_id});
+    proto::CreateSnapshotRequest request;
+    request.set_volume_name("v");
+    request.set_name(fmt::format("snapshot-{}", ticket.command_token()));
+    request.set_identity(ticket.command_token());
+    *request.mutable_ticket() = ticket;
+    const auto& channel = writer.controllers.GetChannels()[&GetLeader() - controllers_.data()];
+    return simulation_
+        .RunUntilDone(writer.rpc.Call(channel, kCreateSnapshot, {.body = request}, 20s))
+        .status();
+  }
+
+  // Opens "v" on the condition that it has had no writer, and resizes it during that open's fence.
+  Status OpenFirstWriterDuringResize(bool has_other_open) {
+    simulation_.GetNetwork().SetFilter([](const auto&, const auto&, const Message& sent) {
+      return MatchMessage(sent, kFence) ? FilterAction::kDrop : FilterAction::kDeliver;
+    });
+    auto open = client_->OpenVolume("v", AccessMode::kWriter, 60s, {.writer_epoch = 0});
+    simulation_.RunFor(1s);
+    EXPECT_FALSE(open.IsDone());
+    proto::ResizeVolumeRequest resize;
+    resize.set_name("v");
+    resize.set_size_bytes(2 * kChunkBytes);
+    EXPECT_TRUE(Call(kResizeVolume, resize).ok());
+    if (has_other_open) EXPECT_TRUE(TryOpenWriter().ok());
+    simulation_.GetNetwork().SetFilter(nullptr);
+    return simulation_.RunUntilDone(open).status();
+  }
+
   void ChangeLeader() {
     GetLeader().machine->CrashProcesses();
     ASSERT_TRUE(WaitUntilHealthy());
@@ -202,6 +234,40 @@ TEST_F(LateRequestTest, CopyOfAKilledDeletionFollowsNoWritersOpen) {
   request.set_force(true);
   EXPECT_EQ(SendCopy(kDeleteVolume, request, delayed_ticket).code(), StatusCode::kUnavailable);
   EXPECT_TRUE(EachChunkContains("new"));
+}
+
+// K1366
+TEST_F(LateRequestTest, CopyOfAWritersCommandFollowsNoCommandOfAnAdministrator) {
+  const proto::ChangeTicket delayed_ticket = GetTicket(1);
+  proto::LimitVolumeRequest request;
+  request.set_name("v");
+  ASSERT_TRUE(Call(kLimitVolume, request).ok());
+  EXPECT_EQ(SendCopyAsWriter(10, delayed_ticket).code(), StatusCode::kUnavailable);
+  EXPECT_TRUE(SendCopyAsWriter(10, GetTicket(1)).ok());
+}
+
+TEST_F(LateRequestTest, CopyOfAWritersCommandFollowsNoWritersOpen) {
+  const proto::ChangeTicket delayed_ticket = GetTicket(1);
+  OpenWriter();
+  EXPECT_EQ(SendCopyAsWriter(10, delayed_ticket).code(), StatusCode::kUnavailable);
+  EXPECT_TRUE(SendCopyAsWriter(10, GetTicket(1)).ok());
+}
+
+// K1366, which tests/simulation/open_bugs.txt runs as an expected failure.
+TEST_F(LateRequestTest, DISABLED_CopyFollowsNoCommandOfAnotherWriterCredential) {
+  const proto::ChangeTicket delayed_ticket = GetTicket(1);
+  ASSERT_TRUE(SendCopyAsWriter(11, GetTicket(2)).ok());
+  EXPECT_FALSE(SendCopyAsWriter(10, delayed_ticket).ok()) << "the killed command took effect";
+}
+
+// K1365. The open takes a second writer epoch.
+TEST_F(LateRequestTest, ConditionalOpenIsNotRefusedForItsOwnEarlierAttempt) {
+  const Status status = OpenFirstWriterDuringResize(/*has_other_open=*/false);
+  EXPECT_TRUE(status.ok()) << status.message();
+}
+
+TEST_F(LateRequestTest, RepeatedConditionalOpenFollowsNoOtherOpen) {
+  EXPECT_EQ(OpenFirstWriterDuringResize(/*has_other_open=*/true).code(), StatusCode::kFenced);
 }
 
 // K953. The deletion has passed the check of its ticket, and waits for an earlier command.
