@@ -26,6 +26,18 @@ A restore drops an announcement that any summary shows as ended. It adopts a con
 
 **Cost.** One transaction for each forced recovery that deletes snapshots, and one range in the summary for each restore that such a recovery followed.
 
-**What no fix can decide.** Let no remaining disk have saved a summary since the announcement, and let a replica have lost its record. A recovery that has completed, and one that was refused, then leave the same bytes.
+## The leader's summary
+
+**Found by** checking this file's claim that no fix could decide a refusal that no disk has saved. The leader knows of it, and saves a summary of its own, which omitted the ended IDs.
+
+**Fix.** A leader's summaries list them too, and `metadata restore` collects them. A standby cannot know which recoveries are in progress, and lists none.
+The list of a summary that is older than the backup is ignored, because the backup may be of another history and lack those recoveries' results.
+
+**Cost.** One range in the controller's file.
+
+**Tests.** The two enabled tests of `UnsavedRefusalTest` fail without it.
+
+**What remains.** Let no remaining disk have saved a summary since the announcement, let no leader's summary count, and let a replica have lost its record. A recovery that has completed, and one that was refused, then leave the same bytes in all that a restore reads.
+A leader saves its summary once a second, so that takes the loss of etcd within that second, or of the state directory, or a later backup with a higher version than that summary's.
 The restore deletes the snapshots, whose loss the operator has accepted, because after a completed recovery they would have wrong contents.
 `RestoreKeepsSnapshotsWithoutEvidenceOfTheRefusal` is expected to fail.

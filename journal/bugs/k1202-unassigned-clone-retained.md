@@ -15,6 +15,13 @@ that no record explains, unless it was never sealed. But a cloned replica begins
 
 ## K1262: the remainder
 
-The limit above is the open bug K1262. Its expected failure is `CloneTest.RestoreRetainsNoUnassignedReplicaOfARebuiltClone`. No data is lost, and the status tells the operator to save the replica first.
-Five of 18,750 seeds with `--faults clones` gave that advice for an intact drive. The three that were read (10979, 12294 and 15614) had a forced recovery of clones and then a restore. That they have this cause is inferred from that.
-No fix was attempted. It needs a record that the rebuilt members descend from a cloned one, or the restore could delete the only copy of the clone's base.
+**Found by** the simulator: five of 18,750 seeds with `--faults clones` gave that advice for an intact drive. That they had the limit above as their cause was inferred, and [K1410](k1410-rolled-back-member-explains.md) gives the same advice.
+
+**Fix.** A replica with a record is explained by any member that was added after that record and before the next restore. A replica that has sealed only epoch 1 now gets the same rule, as if it had the chunk's first record.
+The volume's ID tells which restore came next. No record of descent is needed, as this file had claimed.
+
+**Still retained.** If every member was added after that restore, or is the source of a forced recovery, the replica may have the only copy of the clone's base. So it is for any replica.
+
+**Wrong guess.** The first version took a forced recovery's source for an old member, since its `added_version` is 1.
+
+**Tests.** `CloneTest.RestoreRetainsNoUnassignedReplicaOfARebuiltClone`, which was an expected failure, and `RestoredReplicasTest`.

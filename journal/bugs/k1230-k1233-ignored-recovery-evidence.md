@@ -21,6 +21,6 @@
 
 The rule is for the volume, so another chunk's record could satisfy it: [K1310](k1310-other-chunk-hides-recovery.md).
 
-**Not done.** A reader from before the recovery reports nothing. The tester also proposed to keep the record in the credential directory, to list each issued chunkserver there, and to write the file in a repeated command. Those parts of K8 were not attempted.
+**Not done.** A reader from before the recovery reports nothing. The tester also proposed to keep the record in the credential directory, to list each issued chunkserver there, and to write the file in a repeated command. [K8's eighth fix](k8-history-before-forced-recovery.md) has the results.
 
 **Tests.** `RecoveryEvidenceTest`. In `test_late_replica_deleted_after_members_replaced`, the restore now knows of the recovery, so its setup forces a full recovery instead of a merge.

@@ -76,13 +76,40 @@ Letting the leader await the controllers instead was rejected: one that is lost 
 A writer reports every 3 s, and no chunk is verified for one lease, so it is heard in time if it reaches the leader. It can delay only its own volume.
 [K1230 and K1233](k1230-k1233-ignored-recovery-evidence.md) add the summaries and the readers to that rule. A client that holds a deleted volume open is no witness of the deletion either.
 
-**What remains.** Take two histories. In one, all machines stop just after the backup. In the other, a recovery follows; then every disk that saw it is rolled back, or is stopped and not listed, every controller loses its state directory with etcd, every client that opened after it has ended, and the
-restore runs with another configuration file. The backup, the request, the controllers and every running disk have the same bytes in both. The first must serve, so the second does too. The same holds for a deletion.
-It also holds if the operator gives up such a disk as lost: let the same disk be lost in the first history, where it has no replica of the chunk, so that the chunk must still serve.
-Members that start later [retain](k53-late-replicas-deleted.md) their replicas, and the status warns. A backup after the recovery, which the runbook now asks for, ends the exposure.
-A deletion is also missed if it followed an earlier restore of the same backup, and no older disk or controller has a summary [from under that restore](k1042-rehearsed-deletion-adopted.md). A rehearsal in a separate cluster leaves the same bytes, and must not withhold a live volume.
+**Eighth fix.** The finder of K1230 made three more proposals.
+
+| Proposal | Result |
+| --- | --- |
+| Keep the record in the credential directory too | Done, for deletions as well. The file's name has a checksum of the configuration's `controllers`. One file for all would let a cloned cluster's deletion withhold a live volume |
+| Write the file in a repeated `force-recover` | Done ([K1361](k1360-k1361-incomplete-recovery-record.md)) |
+| Add each chunkserver with an issued credential to `--nodes` | Rejected after a trial, by passing that list. It reveals the stopped members, as the `no-witness` variant shows. But a credential does not show that its node ever ran. With one spare name, the restore of an intact cluster served nothing until `cleat node remove` of that name. Once the operator removes the new members too, the list is no evidence |
+
+It costs a second synced file for each such command. A failure to write that copy is not reported, since the directory may be read-only by design.
 
 **Tests.** `NodeListRestoreTest`, `WitnessedForkRestoreTest`, `test_restore_serves_history_before_forced_recovery`, and
 `HideForcedRecovery` in the simulator, which catches the mutation `trust_agreeing_members`. `HiddenForkRestoreTest` has an incomplete list and no witness.
 For the sixth fix: `test_restore_undoes_deletion`, `NodeWithADamagedStoreRevealsIt`, `ControllersSummaryInTheRequestRevealsIt` and `DiskFromAfterAConfirmedRestoreRevealsADeletion`.
 For the seventh: `HiddenForkBesideWriterTest` and `test_deletion_under_another_restore_replaces_record`. The tests without a witness now close their writer.
+For the eighth: the `other-config` variants of the two reproductions, which fail without it, and `test_restore_ignores_deletion_in_cloned_cluster`.
+
+## What remains
+
+Take two histories. In one, all machines stop just after the backup. In the other, a recovery follows, and then each of its traces is lost. The first must serve, so the second does too if a restore's inputs are the same in both.
+These are all the inputs of `RestoreMetadata` and `RestoreVerifier`:
+
+| Input | It shows the recovery, unless |
+| --- | --- |
+| The backup | It is older. The runbook asks for a new one after a recovery |
+| `--nodes` | It omits the new members, or the operator removes them as lost. In the first history, let the same nodes be lost without a replica of the chunk, which must then serve |
+| A disk's chunk records, summary and boot count, also of a damaged store | The disk is rolled back, lost, or stopped and not listed |
+| A controller's memory and state directory | Both are lost. The restore refuses to omit a controller otherwise |
+| A client's report | It opened before the recovery, has ended, or does not reach the leader within a lease |
+| The two `.recovery` files | The restore runs elsewhere, or the command was killed after its commit and not repeated |
+
+The `no-record` variant removes them all, and is expected to fail. Members that start later [retain](k53-late-replicas-deleted.md) their replicas, and the status warns. The same argument holds for a deletion.
+
+It does not cover these cases, in which some evidence is left:
+
+- Only a client knows of the recovery, or 0.3.0 ran it, and another chunk has its writer epoch ([K1310](k1310-other-chunk-hides-recovery.md)).
+- The credential directory has its record under other `controllers`. A cloned cluster leaves the same bytes.
+- A deletion followed an earlier restore of the same backup, and no older disk or controller has a summary [from under that restore](k1042-rehearsed-deletion-adopted.md). A rehearsal in a separate cluster leaves the same bytes, and must not withhold a live volume.

@@ -4,6 +4,8 @@
 
 #include "base/crc32c.h"
 #include "base/files.h"
+#include "cli/credentials/credential_directory.h"
+#include "cli/file_owner.h"
 #include "client/client_config.h"
 #include "rpc/admin_methods.h"
 
@@ -16,14 +18,27 @@ constexpr uint64_t kMaxKeptBytes = 4 * kMiB;
 constexpr std::string_view kRecoverySuffix = ".recovery";
 constexpr std::string_view kDeletionSuffix = ".deletions";
 
-// The file has a CRC32C, and then a proto::SummaryList.
 Result<std::filesystem::path> GetSummaryPath(const GlobalOptions& global, std::string_view suffix) {
   CLEAT_ASSIGN_OR_RETURN(std::filesystem::path path, ResolveConfigPath(global.config));
   return path += suffix;
 }
 
-Result<proto::SummaryList> ReadSummaries(const GlobalOptions& global, std::string_view suffix) {
-  CLEAT_ASSIGN_OR_RETURN(const std::filesystem::path path, GetSummaryPath(global, suffix));
+// Returns the path of the copy in the credential directory, if the administrator's bundle is in
+// one. Only configurations with the same `controllers` share a copy, since another one may be that
+// of a rehearsal or a cloned cluster.
+std::optional<std::filesystem::path> FindSharedSummaryPath(const GlobalOptions& global,
+                                                           std::string_view suffix) {
+  Result<ClientConfig> config = LoadClientConfig(global.config);
+  if (!config.ok() || !config->io.tls) return std::nullopt;
+  const std::filesystem::path directory = config->io.tls->certificate.parent_path() / "..";
+  if (!CredentialDirectory(directory).HasAuthority()) return std::nullopt;
+  std::ranges::sort(config->controllers);
+  return directory / fmt::format("controllers-{:08x}{}",
+                                 ComputeCrc32c(FormatStringArray(config->controllers)), suffix);
+}
+
+// The file has a CRC32C, and then a proto::SummaryList.
+Result<proto::SummaryList> ReadSummaries(const std::filesystem::path& path) {
   proto::SummaryList list;
   if (!FileExists(path)) return list;
   CLEAT_ASSIGN_OR_RETURN(const std::string contents, ReadWholeFile(path, kMaxFileBytes));
@@ -40,26 +55,47 @@ bool IsSuperseded(const std::string& bytes, const std::string& later_bytes) {
   return summary.ParseFromString(bytes) && later.ParseFromString(later_bytes) &&
          summary.cluster_id() == later.cluster_id() &&
          summary.own_restore_version() == later.own_restore_version() &&
-         summary.version() <= later.version();
+         summary.version() <= later.version() &&
+         summary.forced_recovery_version() <= later.forced_recovery_version();
+}
+
+// Appends the summaries of `source` that `list` does not supersede. An empty `list` takes the first
+// one whatever its size.
+void MergeSummaries(const proto::SummaryList& source, proto::SummaryList& list) {
+  const proto::SummaryList known = list;
+  for (const std::string& bytes : source.summaries()) {
+    const auto supersedes = [&](const std::string& other) { return IsSuperseded(bytes, other); };
+    if (std::ranges::any_of(known.summaries(), supersedes)) continue;
+    if (list.summaries().empty() || list.ByteSizeLong() + bytes.size() <= kMaxKeptBytes) {
+      list.add_summaries(bytes);
+    }
+  }
 }
 
 // Keeps the summaries of other histories, since `summary` may be from a rehearsal or an outdated
 // etcd.
-Status WriteSummary(const GlobalOptions& global, std::string_view suffix,
-                    const std::string& summary) {
-  CLEAT_ASSIGN_OR_RETURN(const std::filesystem::path path, GetSummaryPath(global, suffix));
+Status AddSummaryToFile(const std::filesystem::path& path, const std::string& summary) {
   proto::SummaryList list;
   list.add_summaries(summary);
-  if (const Result<proto::SummaryList> earlier = ReadSummaries(global, suffix); earlier.ok()) {
-    for (const std::string& bytes : earlier->summaries()) {
-      if (!IsSuperseded(bytes, summary) && list.ByteSizeLong() + bytes.size() <= kMaxKeptBytes) {
-        list.add_summaries(bytes);
-      }
-    }
+  if (const Result<proto::SummaryList> earlier = ReadSummaries(path); earlier.ok()) {
+    MergeSummaries(*earlier, list);
   }
   const std::string bytes = list.SerializeAsString();
   const uint32_t crc = ComputeCrc32c(bytes);
-  return WriteWholeFile(path, std::string(ViewBytes(crc)) + bytes);
+  CLEAT_RETURN_IF_ERROR(WriteWholeFile(path, std::string(ViewBytes(crc)) + bytes));
+  InheritDirectoryOwner(path);
+  return {};
+}
+
+Status WriteSummary(const GlobalOptions& global, std::string_view suffix,
+                    const std::string& summary) {
+  CLEAT_ASSIGN_OR_RETURN(const std::filesystem::path path, GetSummaryPath(global, suffix));
+  Status status = AddSummaryToFile(path, summary);
+  // The credential directory may be read-only for this user.
+  if (const auto shared_path = FindSharedSummaryPath(global, suffix)) {
+    std::ignore = AddSummaryToFile(*shared_path, summary);
+  }
+  return status;
 }
 
 void WarnIfNotRecorded(std::string_view change, const Status& status) {
@@ -148,6 +184,17 @@ void SaveRecoverySummary(const GlobalOptions& global, const std::string& summary
   WarnIfNotRecorded("recovery", WriteSummary(global, kRecoverySuffix, summary));
 }
 
+void SaveEarlierRecovery(const GlobalOptions& global, const proto::ForcedRecoveryPlan& plan) {
+  proto::ClusterSummary summary;
+  const auto is_recovered = [&](const proto::VolumeSize& volume) {
+    return volume.volume_id() == plan.volume_id() && !volume.recovered_chunks().empty();
+  };
+  if (summary.ParseFromString(plan.cluster_summary()) &&
+      std::ranges::any_of(summary.volumes(), is_recovered)) {
+    SaveRecoverySummary(global, plan.cluster_summary());
+  }
+}
+
 void SaveDeletionSummary(const GlobalOptions& global) {
   WarnIfNotRecorded("deletion", WriteDeletionSummary(global));
 }
@@ -158,11 +205,18 @@ Result<std::vector<std::string>> CollectRecoverySummaries(
   std::vector<std::string> summaries;
   for (const auto& [suffix, change] :
        {std::pair(kRecoverySuffix, "forced recovery"), std::pair(kDeletionSuffix, "deletion")}) {
-    if (const Result<proto::SummaryList> list = ReadSummaries(global, suffix); list.ok()) {
-      summaries.insert(summaries.end(), list->summaries().begin(), list->summaries().end());
-    } else {
-      fmt::print(stderr, "cleat: not using the record of the last {}: {}\n", change, list.status());
+    CLEAT_ASSIGN_OR_RETURN(const std::filesystem::path own_path, GetSummaryPath(global, suffix));
+    proto::SummaryList merged;
+    for (const auto& path : {std::optional(own_path), FindSharedSummaryPath(global, suffix)}) {
+      if (!path) continue;
+      if (const Result<proto::SummaryList> list = ReadSummaries(*path); list.ok()) {
+        MergeSummaries(*list, merged);
+      } else {
+        fmt::print(stderr, "cleat: not using the record of the last {}: {}\n", change,
+                   list.status());
+      }
     }
+    summaries.insert(summaries.end(), merged.summaries().begin(), merged.summaries().end());
   }
   CLEAT_ASSIGN_OR_RETURN(const std::vector<std::string> kept,
                          session.Run([&](AdminSession::Context& context) {

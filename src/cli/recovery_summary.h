@@ -1,18 +1,22 @@
 #pragma once
 
 // What a metadata restore needs to know of later forced recoveries and deletions, besides what the
-// chunkservers report. The commands keep it beside the configuration file, because a restore may
-// find no node or controller that saw them. A failure to save or load it only prints a warning.
+// chunkservers report. The commands keep it beside the configuration file and in the credential
+// directory, because a restore may find no node or controller that saw them. A failure to save or
+// load it only prints a warning.
 
 #include <string>
 #include <vector>
 
 #include "cli/admin_session.h"
+#include "rpc/admin.pb.h"
 
 namespace cleat {
 
 // `summary` is that of a ForcedRecoveryPlan.
 void SaveRecoverySummary(const GlobalOptions& global, const std::string& summary);
+// Saves the summary of `plan` only if its volume has had a forced recovery.
+void SaveEarlierRecovery(const GlobalOptions& global, const proto::ForcedRecoveryPlan& plan);
 // Call after a volume's deletion.
 void SaveDeletionSummary(const GlobalOptions& global);
 // Returns the saved summaries, and each controller's latest of cluster `cluster_id`. Fails if a

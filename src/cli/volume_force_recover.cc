@@ -65,6 +65,8 @@ Status ForceRecover(const GlobalOptions& global, const ForceRecoverOptions& opti
   for (const std::string& node : options.discarded_nodes) request.add_discarded_nodes(node);
   const auto method = options.merges_only ? kForceMerge : kForceRecovery;
   CLEAT_ASSIGN_OR_RETURN(auto plan, session->Call(method, request, kRecoveryTimeout));
+  // An earlier command may have been killed between the recovery and its record.
+  SaveEarlierRecovery(global, plan);
   if (plan.chunks().empty() && options.merges_only) {
     return {StatusCode::kConflict,
             "no chunk of volume {0} waits for a merge of two remaining replicas; `cleat volume "

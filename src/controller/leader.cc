@@ -67,6 +67,7 @@ Task<> Leader::BeginTerm() {
   cluster.set_lease_duration_ns(lease_duration.count());
   co_await writer_.WriteCluster(std::move(cluster));
 
+  state_->is_owned_by_leader = true;
   context_.term = transactions_.GetVersion();
   context_.elected_at = context_.Now();
   context_.inherited_lease_expiry =

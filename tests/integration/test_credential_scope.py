@@ -100,6 +100,38 @@ def test_revocation_by_root_keeps_the_owner(shared_cluster, directory):
     assert [path.name for path in own.iterdir() if path.stat().st_uid != 1234] == []
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+def test_rotation_and_deletion_by_root_keep_the_owner(shared_cluster, directory):
+    """K1363."""
+    own = shutil.copytree(shared_cluster.directory / "credentials", directory / "own")
+    get_report("credentials", "issue", "--dir", own, "--role", "controller",
+               "--output", own / "controller")
+    get_report("credentials", "issue", "--dir", own, "--role", "etcd", "--hosts", "127.0.0.1",
+               "--output", own / "member")
+    run_program("chown", "-R", "1234", own)
+    for bundle in ("administrator", "controller", "member"):
+        get_report("credentials", "rotate", "--dir", own, own / bundle)
+    shared_cluster.run("volume", "create", "deleted-by-root", "--size", "10GiB")
+    get_report("--config", own / "administrator/client.toml", "volume", "delete", "deleted-by-root")
+    assert (own / "administrator/client.toml.deletions").exists()
+    assert [path for path in own.rglob("*") if path.stat().st_uid != 1234] == []
+
+
+@pytest.mark.parametrize("role, file_name", [("controller", "credential.pem"),
+                                             ("etcd", "etcd-credential.pem")])
+def test_unwritable_etcd_list_is_reported_for_a_pem_file(shared_cluster, directory, role,
+                                                         file_name):
+    """K1362."""
+    own = shutil.copytree(shared_cluster.directory / "credentials", directory / "own")
+    get_report("credentials", "issue", "--dir", own, "--role", role, "--output", own / "bundle",
+               *(["--hosts", "127.0.0.1"] if role == "etcd" else []))
+    path = shutil.copy(own / "bundle" / file_name, directory / "saved.pem")
+    (own / "etcd-revoked.crl").unlink()
+    (own / "etcd-revoked.crl/entry").mkdir(parents=True)
+    assert "was revoked, but not in etcd's list" in get_error(
+        "credentials", "revoke", "--dir", own, path)
+
+
 def test_unwritable_etcd_list_is_reported(shared_cluster, directory):
     """K1231. A failed rotation also keeps the credential, whose ID it has not printed."""
     own = shutil.copytree(shared_cluster.directory / "credentials", directory / "own")

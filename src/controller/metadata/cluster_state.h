@@ -45,7 +45,8 @@ class ClusterState {
  public:
   SingletonState<proto::ClusterRecord> cluster;
   SingletonState<proto::RevocationRecord> revocations;
-  std::string recovery_summaries;  // A proto::SummaryList. See proto::RestoreRequest.
+  std::string recovery_summaries;   // A proto::SummaryList. See proto::RestoreRequest.
+  bool is_owned_by_leader = false;  // False for a standby's copy, and for a backup.
 
   // From the summaries that nodes have reported. The first two include the metadata's own.
   absl::btree_set<uint64_t> restore_versions;

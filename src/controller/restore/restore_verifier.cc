@@ -53,6 +53,10 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
     summary.clear_node_names();
     summary.clear_volumes();
     summary.set_next_volume_id(1);
+    // A later backup may be of another history, and lack the results of those recoveries.
+    if (summary.version() < state.cluster.record.backup_version()) {
+      summary.clear_ended_announcement_ids();
+    }
   }
   for (const std::string& name : summary.node_names()) {
     if (ValidateNodeName(name).ok() && state.FindNode(ComputeNodeId(name)) == nullptr) {
@@ -62,6 +66,11 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
   const bool is_from_before_restore =
       std::ranges::count(summary.restore_versions(), restore_version) == 0;
   for (const proto::VolumeSize& volume : summary.volumes()) {
+    for (const proto::RecoveredChunks& recovery : volume.recovered_chunks()) {
+      if (recovery.min_version() >= restore_version) continue;
+      state.reported_recovered_chunks[{volume.volume_id()}][recovery.min_version()].AddSet(
+          IdSet(recovery.indexes()));
+    }
     // A later size is in the metadata, or is that of a resize which did not take effect.
     if (!is_from_before_restore && !volume.is_from_before_restore()) continue;
     if (volume.volume_id() >= restore_version || volume.size_bytes() > kMaxVolumeBytes) continue;
@@ -106,11 +115,6 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
   state.reported_ended_announcement_ids.AddSet(IdSet(summary.ended_announcement_ids()));
   for (const proto::VolumeSize& volume : summary.volumes()) {
     state.AddReportedRecoveryEpoch({volume.volume_id()}, volume.recovery_writer_epoch());
-    for (const proto::RecoveredChunks& recovery : volume.recovered_chunks()) {
-      if (recovery.min_version() >= restore_version) continue;
-      state.reported_recovered_chunks[{volume.volume_id()}][recovery.min_version()].AddSet(
-          IdSet(recovery.indexes()));
-    }
     const IdSet ids(volume.lost_snapshot_ids());
     if (ids != IdSet()) state.reported_lost_snapshot_ids[{volume.volume_id()}].AddSet(ids);
     for (int index = 0;
@@ -247,7 +251,7 @@ Status RestoreVerifier::CheckCanEraseStore(NodeState& node, std::string_view chu
     const ChunkState* chunk = state.FindChunk(record.chunk);
     if (chunk == nullptr || chunk->record.is_unverified) {
       status = {StatusCode::kUnavailable, "restored chunk {} is verified", record.chunk};
-    } else if (IsReplicaExplained(state, *chunk, own->id, record)) {
+    } else if (IsReplicaExplained(state, chunk->record, own->id, record)) {
       node.superseded_replicas.insert(own->id);
     } else if (!node.superseded_replicas.contains(own->id)) {
       status = {StatusCode::kUnavailable,
@@ -296,7 +300,9 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
   for (ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {
     if (CheckReport(record.chunk, member) != ReplicaReport::kNeverCreated) continue;
     CLEAT_COVER("verification_added_empty_members");
+    const ChunkRecord old_record = record;
     member = {.id = {context_.GenerateId()}, .node = member.node, .disk = member.disk};
+    KeepReplicasExplained(context_.state, old_record, record);
   }
   // As if the disk had got a new ID at its registration (M3).
   for (ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {

@@ -15,8 +15,15 @@ bool NamesReplica(const ChunkRecord& record, ReplicaId replica) {
   return std::ranges::count(record.replicas, replica, &ReplicaRecord::id) > 0;
 }
 
-// Whether `member` shows that its chunk has had the members of `record`. Versions order
+// Whether `member` was added before the first restore that followed `version`. Versions order
 // memberships only if no restore lies between them, as a restore can fork the history.
+bool PrecedesNextRestore(const ClusterState& state, const ReplicaRecord& member, uint64_t version) {
+  const auto next_restore_version = state.restore_versions.upper_bound(version);
+  return next_restore_version == state.restore_versions.end() ||
+         member.added_version < *next_restore_version;
+}
+
+// Whether `member` shows that its chunk has had the members of `record`.
 bool IsSuccessorMember(const ClusterState& state, const ReplicaRecord& member,
                        const ChunkRecord& record) {
   if (NamesReplica(record, member.id)) {
@@ -24,10 +31,8 @@ bool IsSuccessorMember(const ClusterState& state, const ReplicaRecord& member,
         std::span(record.replicas).first(kReplicaCount),
         [&](const ReplicaRecord& other) { return other.added_version <= member.added_version; });
   }
-  const auto next_restore_version = state.restore_versions.upper_bound(record.version);
   return member.added_version > record.version &&
-         (next_restore_version == state.restore_versions.end() ||
-          member.added_version < *next_restore_version);
+         PrecedesNextRestore(state, member, record.version);
 }
 
 }  // namespace
@@ -87,19 +92,36 @@ bool IsRolledBackAcrossRestore(const ClusterState& state, const NodeState& node)
           !std::ranges::equal(own.positions(), boot.positions(), std::greater_equal()));
 }
 
-bool IsReplicaExplained(const ClusterState& state, const ChunkState& chunk, ReplicaId replica,
+bool IsReplicaExplained(const ClusterState& state, const ChunkRecord& record, ReplicaId replica,
                         const ChunkRecord& last_record) {
-  if (NamesReplica(chunk.record, replica)) return true;
-  // X13. No primary has had a clone's kCloneEpoch, and a cloned member began with the same
-  // contents.
-  if (last_record.version == 0 && last_record.epoch == kCloneEpoch) {
-    return std::ranges::any_of(chunk.record.replicas, &ReplicaRecord::IsCloned);
+  if (NamesReplica(record, replica)) return true;
+  const auto shows_history = [&](const ReplicaRecord& member) {
+    // X13. Such a replica has only a clone's base, or writes of a chunk's first members. Every
+    // member from before the restore that followed the volume's creation descends from those, and
+    // the volume's ID identifies that restore. A forced recovery's source may have been selected
+    // later.
+    if (last_record.version == 0 && last_record.epoch == kCloneEpoch) {
+      return member.added_version != ReplicaRecord::kRecoverySourceVersion &&
+             PrecedesNextRestore(state, member, record.chunk.volume.value);
+    }
+    return NamesReplica(last_record, replica) && IsSuccessorMember(state, member, last_record);
+  };
+  return std::ranges::any_of(
+      std::span(record.replicas).first(kReplicaCount),
+      [&](const ReplicaRecord& member) { return member.id && shows_history(member); });
+}
+
+void KeepReplicasExplained(const ClusterState& state, const ChunkRecord& old_record,
+                           const ChunkRecord& new_record) {
+  for (NodeState* node : state.GetNodes()) {
+    const auto last_record = node->session.records_before_restore.find(old_record.chunk);
+    if (last_record == node->session.records_before_restore.end()) continue;
+    const ReplicaId replica = node->session.unassigned_replicas.at(old_record.chunk);
+    if (IsReplicaExplained(state, old_record, replica, last_record->second) &&
+        !IsReplicaExplained(state, new_record, replica, last_record->second)) {
+      node->superseded_replicas.insert(replica);
+    }
   }
-  return NamesReplica(last_record, replica) &&
-         std::ranges::any_of(std::span(chunk.record.replicas).first(kReplicaCount),
-                             [&](const ReplicaRecord& member) {
-                               return member.id && IsSuccessorMember(state, member, last_record);
-                             });
 }
 
 size_t CountSupersededReplicasToStore(const ClusterState& state, const NodeState& node) {
@@ -125,7 +147,7 @@ bool SupersedeExplainedReplicas(const ClusterState& state, const ChunkState& chu
     const auto last_record = node->session.records_before_restore.find(id);
     if (last_record == node->session.records_before_restore.end()) continue;
     const ReplicaId replica = node->session.unassigned_replicas.at(id);
-    if (IsReplicaExplained(state, chunk, replica, last_record->second)) {
+    if (IsReplicaExplained(state, chunk.record, replica, last_record->second)) {
       supersede_replica(*node, replica);
     }
   }
@@ -141,7 +163,7 @@ bool RetainsReplica(const ClusterState& state, const NodeState& node, const Chun
   }
   const ReplicaId replica = node.session.unassigned_replicas.at(id);
   return !node.superseded_replicas.contains(replica) &&
-         !IsReplicaExplained(state, chunk, replica, last_record->second);
+         !IsReplicaExplained(state, chunk.record, replica, last_record->second);
 }
 
 std::vector<ChunkId> ListRetainedReplicas(ClusterState& state, const NodeState& node) {

@@ -18,11 +18,15 @@ bool IsFirstReportStored(const ClusterState& state, const NodeState& node);
 // Whether the node has, or has not ruled out, a replica of a chunk that is not verified yet.
 bool MayHoldUnverifiedReplicas(ClusterState& state, const NodeState& node);
 
-// Whether the record of the verified `chunk` shows that its history includes that of a replica from
+// Whether the verified `record` shows that its chunk's history includes that of a replica from
 // before the restore. `last_record` last assigned that replica. If that is unknown, it has only the
 // replica's sealed epoch.
-bool IsReplicaExplained(const ClusterState& state, const ChunkState& chunk, ReplicaId replica,
+bool IsReplicaExplained(const ClusterState& state, const ChunkRecord& record, ReplicaId replica,
                         const ChunkRecord& last_record);
+// Adds the replicas that `old_record` explains, and `new_record` does not, to
+// NodeState::superseded_replicas.
+void KeepReplicasExplained(const ClusterState& state, const ChunkRecord& old_record,
+                           const ChunkRecord& new_record);
 // Adds the replicas that `chunk` explains, and that have taken no part in its first recovery, to
 // NodeState::superseded_replicas. Returns whether their nodes' records have them. Until then the
 // chunk must keep its members, since a later leader has no other proof.

@@ -43,6 +43,7 @@ proto::SummaryList SummaryKeeper::ListReducedSummaries() const {
     proto::ClusterSummary reduced = ExtractDeletions(summary);
     *reduced.mutable_node_names() = summary.node_names();
     reduced.set_forced_recovery_version(summary.forced_recovery_version());
+    *reduced.mutable_ended_announcement_ids() = summary.ended_announcement_ids();
     for (const proto::VolumeSize& volume : summary.volumes()) {
       if (ShowsForcedRecovery(volume)) *reduced.add_volumes() = volume;
     }

@@ -59,10 +59,12 @@ void AddAnnouncements(ClusterState& state, VolumeId id, proto::VolumeSize& entry
   }
 }
 
-// A forced recovery does not outlive its leader. Only for the leader's `state`.
+// Returns those since the last restore. A forced recovery does not outlive its leader, and only the
+// leader knows which are in progress.
 IdSet ListEndedAnnouncements(const ClusterState& state) {
+  if (!state.is_owned_by_leader) return {};
   const proto::ClusterRecord& cluster = state.cluster.record;
-  IdSet ids = state.reported_ended_announcement_ids;
+  IdSet ids;
   ids.AddRange(cluster.restore_version() + 1, cluster.last_announcement_id() + 1);
   for (const auto& [volume_id, announcement] : state.announced_snapshot_losses) {
     ids.RemoveRange(announcement.id, announcement.id + 1);
@@ -122,12 +124,14 @@ std::string EncodeSummary(ClusterState& state, bool has_positions) {
   }
   for (const std::string& name : names) summary.add_node_names(name);
   AddBoots(state, has_positions, summary);
+  IdSet ended_ids = ListEndedAnnouncements(state);
   if (has_positions) {
     summary.set_version(GetHighestRecordVersion(state));
     *summary.mutable_skipped_versions() = state.cluster.record.skipped_versions();
   } else {
-    *summary.mutable_ended_announcement_ids() = ListEndedAnnouncements(state).Encode();
+    ended_ids.AddSet(state.reported_ended_announcement_ids);
   }
+  *summary.mutable_ended_announcement_ids() = ended_ids.Encode();
 
   absl::btree_map<VolumeId, uint64_t> sizes;
   for (const auto& [id, size_bytes] : state.reported_sizes) {

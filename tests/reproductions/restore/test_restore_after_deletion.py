@@ -5,6 +5,7 @@ import time
 
 import pytest
 
+from harness.command import run_cleat
 from testbed.client import write_and_close
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.metadata import back_up_metadata, replace_etcd, restore_metadata
@@ -21,17 +22,20 @@ def is_served(cluster):
     return any(chunk.get("primary") for chunk in volume.get("chunks", []))
 
 
-@pytest.mark.parametrize("variant", ["administrator", "stopped-controller"])
+@pytest.mark.parametrize("variant", ["administrator", "other-config", "stopped-controller"])
 def test_restore_undoes_deletion(variant):
     """K8: a volume is deleted while every chunkserver is stopped, and then etcd is lost. Only the
     administrator's machine keeps its files, or only one controller, which runs if the restore asks
-    for it. Control: the controllers keep running."""
+    for it. With `other-config`, the deletion and the restore use different configuration files.
+    Control: the controllers keep running."""
     cluster = start_cluster("--lease-duration", "3s")
     cluster.create_volume()
     write_and_close({0: "old"})
     backup_path = back_up_metadata(cluster)
     cluster.kill_nodes(CHUNKSERVERS)
-    cluster.run("volume", "delete", "db", "--force")
+    bundle_config = cluster.directory / "credentials" / "administrator" / "client.toml"
+    run_cleat("--config", bundle_config if variant == "other-config" else cluster.config,
+              "volume", "delete", "db", "--force")
     names, witness = cluster.list_names("controller"), cluster.get_leader()
     if not IS_CONTROL:
         if variant == "stopped-controller":
@@ -66,7 +70,7 @@ def test_deletion_under_another_restore_replaces_record():
     cluster.create_volume()
     backup_path = back_up_metadata(cluster)
     cluster.run("volume", "delete", "db", "--force")
-    (record_path,) = cluster.directory.rglob("*.deletions")
+    (record_path,) = cluster.directory.glob("*.deletions")
     record_path.unlink()
     assert "does not exist" in cluster.get_error("volume", "delete", "db")
     check_outcome(record_path.exists(), "expected the repeated command to record the deletion")
@@ -76,3 +80,30 @@ def test_deletion_under_another_restore_replaces_record():
     contents = record_path.read_bytes()[4:]
     check_outcome(contents != first_list and contents.endswith(first_list),
                   "expected the second record beside the first")
+
+
+def test_restore_ignores_deletion_in_cloned_cluster():
+    """K8: a configuration with other controllers may be that of a cloned cluster, so its record in
+    the credential directory must not withhold a volume. The test deletes the volume through such a
+    configuration, and removes all other evidence of that."""
+    cluster = start_cluster("--controllers", "1", "--lease-duration", "3s")
+    cluster.create_volume()
+    write_and_close({0: "old"})
+    backup_path = back_up_metadata(cluster)
+    cluster.kill_nodes(CHUNKSERVERS)
+    clone_config = cluster.directory / "clone.toml"
+    clone_config.write_text(cluster.config.read_text().replace("127.0.0.1", "localhost"))
+    run_cleat("--config", clone_config, "volume", "delete", "db", "--force")
+    assert list((cluster.directory / "credentials").glob("*.deletions"))
+    (name,) = cluster.list_names("controller")
+    cluster.kill_node(name)
+    shutil.rmtree(get_state_directory(cluster, name))
+    cluster.kill_nodes(cluster.list_names("etcd"))
+    for member in cluster.list_names("etcd"):
+        shutil.rmtree(cluster.get_data_directory(member))
+    cluster.try_start_nodes([*cluster.list_names("etcd"), name])
+    cluster.get_leader()
+    restore_metadata(cluster, backup_path)
+    cluster.try_start_nodes(CHUNKSERVERS)
+    check_outcome(poll_until(lambda: is_served(cluster), 60),
+                  f"expected the volume to be served; got {cluster.get_status_text()}")

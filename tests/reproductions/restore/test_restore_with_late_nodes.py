@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from harness.command import CLEAT, run_program
+from harness.command import CLEAT, run_cleat, run_program
 from testbed.client import OpenError, Volume, describe_page, make_page, write_and_close, write_pages
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.conditions import wait_for_replica_deletion
@@ -198,13 +198,22 @@ def restart_controllers(cluster, loses_state):
     cluster.try_start_nodes(cluster.list_names("controller"))
 
 
+def delete_recovery_records(cluster):
+    paths = list(cluster.directory.rglob("*.recovery"))
+    assert paths
+    for path in paths:
+        path.unlink()
+
+
 @pytest.mark.parametrize("variant", ["witness", "restarted", "no-witness", "no-evidence",
-                                     "no-record"])
+                                     "no-record", "other-config", "repeated-command"])
 def test_restore_serves_history_before_forced_recovery(variant):
     """K8: after the backup, a forced recovery replaces two members. The survivor is rolled back,
     and only the three old members run for the restore. In the later variants, the controllers
-    restart too; in the last three, without their state. Only with `no-witness` does the operator
+    restart too; from the third on, without their state. Only with `no-witness` does the operator
     list the new members. With `no-record`, the administrator's record of the recovery is lost too.
+    With `other-config`, the recovery and the restore use different configuration files. With
+    `repeated-command`, only a repetition of the command leaves a record, as if it had been killed.
     Control: the new members run too."""
     cluster = start_cluster("--lease-duration", "5s")
     cluster.create_volume()
@@ -217,8 +226,14 @@ def test_restore_serves_history_before_forced_recovery(variant):
     new_names = [cluster.add_chunkserver(cluster.get_node(name).rack) for name in lost_names]
     for name in lost_names:
         cluster.run("node", "remove", name, "--no-wait")
-    cluster.run("volume", "force-recover", "db", "--accept-data-loss")
+    bundle_config = cluster.directory / "credentials" / "administrator" / "client.toml"
+    run_cleat("--config", bundle_config if variant == "other-config" else cluster.config,
+              "volume", "force-recover", "db", "--accept-data-loss")
     cluster.wait_until_healthy()
+    if variant == "repeated-command":
+        delete_recovery_records(cluster)
+        assert "no chunk" in cluster.get_error("volume", "force-recover", "db",
+                                               "--accept-data-loss")
     write_and_close({0: "new"})
     cluster.kill_nodes([survivor, *new_names])
     roll_back_disk(cluster, survivor, copy_path)
@@ -226,8 +241,7 @@ def test_restore_serves_history_before_forced_recovery(variant):
     if variant != "witness":
         restart_controllers(cluster, loses_state=variant != "restarted")
     if variant in ("no-witness", "no-record"):
-        (record_path,) = cluster.directory.rglob("*.recovery")
-        record_path.unlink()
+        delete_recovery_records(cluster)
     restore_metadata(cluster, backup_path,
                      node_names=[*CHUNKSERVERS, *(new_names if variant == "no-witness" else [])])
     cluster.try_start_nodes([survivor, *lost_names, *(new_names if IS_CONTROL else [])])

@@ -259,7 +259,7 @@ TEST_F(CloneTest, RestoreRetainsNoClonedReplicaThatWasNeverAssigned) {
 }
 
 // K1262
-TEST_F(CloneTest, DISABLED_RestoreRetainsNoUnassignedReplicaOfARebuiltClone) {
+TEST_F(CloneTest, RestoreRetainsNoUnassignedReplicaOfARebuiltClone) {
   CheckRestoreRetainsNoReplica(/*rebuilds_members=*/true);
 }
 

@@ -12,7 +12,7 @@ namespace {
 // After the backup, a forced recovery has replaced node0 and node1, and "new" was written.
 class RecoveryEvidenceTest : public RestoreTest {
  protected:
-  void ForkHistoryAfterBackup() {
+  void ForkHistoryAfterBackup(bool follows_restore = false) {
     StartWithVolume(3, 3);
     backup_ = BackUp();
     for (const size_t index : {0, 1}) nodes_[index].machine->LosePower();
@@ -23,6 +23,12 @@ class RecoveryEvidenceTest : public RestoreTest {
     }
     simulation_.RunFor(15s);
     survivor_disk_ = nodes_[2].machine->GetDrive().TakeSnapshot();
+    if (follows_restore) {
+      LoseEtcd();
+      ASSERT_TRUE(Restore(backup_).ok());
+      for (const size_t index : {0, 1}) RemoveNode(nodes_[index].name);
+      simulation_.RunFor(30s);
+    }
     proto::ForceRecoveryRequest request;
     request.set_name("v");
     request.set_volume_id(volume_->GetId().value);
@@ -66,6 +72,14 @@ class RecoveryEvidenceTest : public RestoreTest {
 
 TEST_F(RecoveryEvidenceTest, RecordOfTheAdministratorStopsTheEarlierHistory) {
   ForkHistoryAfterBackup();
+  backup_.add_recovery_summaries(recovery_summary_);
+  RestoreOldMembers();
+  ExpectEarlierHistoryNeedsConsent();
+}
+
+// K1360. No remaining disk has seen the first restore, so the record could be a rehearsal's.
+TEST_F(RecoveryEvidenceTest, RecordFromAfterAnEarlierRestoreStopsTheEarlierHistory) {
+  ASSERT_NO_FATAL_FAILURE(ForkHistoryAfterBackup(/*follows_restore=*/true));
   backup_.add_recovery_summaries(recovery_summary_);
   RestoreOldMembers();
   ExpectEarlierHistoryNeedsConsent();

@@ -287,24 +287,63 @@ TEST_P(WithdrawnAnnouncementTest, LostRecordDoesNotConfirmIt) {
   EXPECT_THAT(ReadSnapshots(), ElementsAre("mon"));
 }
 
-// K1089, which tests/simulation/open_bugs.txt runs as an expected failure. No node saves the
-// withdrawal, and the source loses its record.
-TEST_F(RecoveryLossTest, DISABLED_RestoreKeepsSnapshotsWithoutEvidenceOfTheRefusal) {
-  StartWithVolume(3, 3);
-  const auto [request, disks] = LoseDisksWithSnapshot("mon");
-  const proto::RestoreRequest backup = BackUp();
-  DropHeartbeatsAfterSummary();
-  ASSERT_FALSE(Call(kForceRecovery, request).ok());
-  for (TestNode& node : nodes_) node.machine->LosePower();
-  simulation_.GetNetwork().SetFilter(nullptr);
-  for (const char* name : {"chunk-records", "chunk-records.copy"})
-    nodes_[0].machine->GetDrive().CorruptByte(name, 20);
-  LoseEtcd();
-  ASSERT_TRUE(Restore(backup).ok());
-  for (const size_t index : {1, 2}) nodes_[index].ReplaceDisk(disks[index - 1]);
-  for (TestNode& node : nodes_) StartNode(node);
-  ASSERT_TRUE(WaitUntilHealthy());
-  EXPECT_THAT(ReadSnapshots(), ElementsAre("mon")) << "the restore deleted the snapshot";
+// K1089. No node saves the withdrawal, and the source loses its record.
+class UnsavedRefusalTest : public RecoveryLossTest {
+ protected:
+  // Ends with all nodes stopped.
+  void RefuseRecovery() {
+    StartWithVolume(3, 3);
+    const auto [request, disks] = LoseDisksWithSnapshot("mon");
+    lost_disks_ = disks;
+    backup_ = BackUp();
+    DropHeartbeatsAfterSummary();
+    ASSERT_FALSE(Call(kForceRecovery, request).ok());
+    for (TestNode& node : nodes_) node.machine->LosePower();
+    simulation_.GetNetwork().SetFilter(nullptr);
+  }
+
+  void CheckRestoreKeepsSnapshot() {
+    for (const char* name : {"chunk-records", "chunk-records.copy"})
+      nodes_[0].machine->GetDrive().CorruptByte(name, 20);
+    LoseEtcd();
+    ASSERT_TRUE(Restore(backup_).ok());
+    for (const size_t index : {1, 2}) nodes_[index].ReplaceDisk(lost_disks_[index - 1]);
+    for (TestNode& node : nodes_) StartNode(node);
+    ASSERT_TRUE(WaitUntilHealthy());
+    EXPECT_THAT(ReadSnapshots(), ElementsAre("mon")) << "the restore deleted the snapshot";
+  }
+
+  proto::RestoreRequest backup_;
+  std::vector<DriveSnapshot> lost_disks_;
+};
+
+TEST_F(UnsavedRefusalTest, LeadersStateDirectoryShowsTheRefusal) {
+  has_controller_disks_ = true;
+  RefuseRecovery();
+  simulation_.RunFor(2s);  // The leader saves its summary once a second.
+  CheckRestoreKeepsSnapshot();
+}
+
+TEST_F(UnsavedRefusalTest, NextLeadersSummaryInTheRequestShowsTheRefusal) {
+  has_controller_disks_ = true;
+  RefuseRecovery();
+  GetLeader().machine->CrashProcesses();
+  simulation_.RunFor(20s);
+  GetClusterStatus();  // Connects to the next leader.
+  const auto list = simulation_.RunUntilDone(administrator_->rpc.Call(
+      administrator_->controllers.GetChannels()[&GetLeader() - controllers_.data()],
+      kListKeptSummaries, {}, 5s));
+  ASSERT_TRUE(list.ok());
+  *backup_.mutable_recovery_summaries() = list->body.summaries();
+  has_controller_disks_ = false;
+  for (TestController& controller : controllers_) controller.summary_file.clear();
+  CheckRestoreKeepsSnapshot();
+}
+
+// tests/simulation/open_bugs.txt runs this as an expected failure.
+TEST_F(UnsavedRefusalTest, DISABLED_RestoreKeepsSnapshotsWithoutEvidenceOfTheRefusal) {
+  RefuseRecovery();
+  CheckRestoreKeepsSnapshot();
 }
 
 enum class ReportOrder : uint8_t { kRecordsFirst, kAnnouncementFirst, kElectionBetween };

@@ -318,6 +318,35 @@ TEST_F(RestoreTest, EarlierMemberThatStartsAfterVerificationDeletesItsReplica) {
   EXPECT_LT(nodes_[0].machine->GetDrive().GetUsedBytes(), used_bytes);
 }
 
+// K1410. Only the last member shows that the chunk has had the previous one. It is rolled back to
+// before it joined, so the verification gives it a new replica.
+TEST_F(RestoreTest, EarlierMemberIsExplainedByAMemberThatWasRolledBack) {
+  options_.balance_interval = 1h;
+  StartWithVolume(3, 3);
+  const proto::RestoreRequest backup = BackUp();
+  ReplaceNode("node0");
+  ASSERT_TRUE(WaitUntilHealthy());
+  simulation_.RunFor(2s);
+  TestNode& earlier_member = GetNode("node0-next");
+  earlier_member.machine->LosePower();
+  TestNode& last_member = AddNode("last", earlier_member.rack);
+  StartNode(last_member);
+  simulation_.RunFor(2s);
+  const DriveSnapshot empty_disk = last_member.machine->GetDrive().TakeSnapshot();
+  ASSERT_TRUE(DrainNode(earlier_member.name));
+  simulation_.RunFor(5s);
+  volume_.reset();
+  simulation_.RunFor(1s);
+  for (TestNode& node : nodes_) node.machine->LosePower();
+  last_member.machine->GetDrive().RestoreSnapshot(empty_disk);
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  for (TestNode& node : nodes_) StartNode(node);
+  simulation_.RunFor(60s);
+  ASSERT_NE(DescribeFirstChunk().primary(), "") << GetStatusText();
+  EXPECT_THAT(GetStatusText(), testing::Not(HasSubstr("too late")));
+}
+
 // The chunk of a volume that was deleted after the backup stays unverified, so a disk that the
 // metadata does not know is admitted.
 TEST_F(RestoreTest, OldCopyOfAnErasedDiskDoesNotVote) {
