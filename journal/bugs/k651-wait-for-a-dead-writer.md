@@ -57,3 +57,7 @@ Or B could keep its log position in shared memory, which survives the crash of a
 | After a restore | The two histories differ in a writer that opened after the backup, wrote and died. The restored record does not list it, so this is the dead writer's case |
 | A copied directory | Since K320's fix, a running writer would suffice for the writes. A copy can also lack markers that the leader has not heard of, and is far likelier than a rollback in place. Not attempted |
 | A damaged member | Kept by choice, as above |
+
+**In the simulator.** With the fix of [K1292](k1292-readers-starve-limited-writer.md), which moves the seeds that set a limit, seed 78 of `--faults snapshots` reached the case of a cut.
+Only the primary had records 59 to 62, the last of them a cut. It crashed with one backup, and was then cut off. The merge waited for it, as `GapBeforeTheCutNeedsTheThirdMember` requires.
+The simulator's check with one impaired node demanded progress even then. It now accepts a timeout only if a merge has refused for this reason during the check, and requires progress after the node's return.

@@ -75,9 +75,7 @@ class SeedRun {
         // That may have used a predecessor of the dead writer, which is no witness for it.
         CLEAT_RETURN_IF_ERROR(CheckProgressOf(nullptr).WithContext("no progress of a new writer"));
       }
-      ImpairNode(*faults_, faults_->DrawChunkserver());
-      CLEAT_RETURN_IF_ERROR(CheckProgress().WithContext("no progress with one node impaired"));
-      faults_->RepairAll();
+      CLEAT_RETURN_IF_ERROR(CheckProgressWithImpairedNode());
     }
     RestartServers();
     if (growth_.IsRunning() || plan_.forces_recovery) CLEAT_RETURN_IF_ERROR(ReturnNodesToService());
@@ -422,6 +420,23 @@ class SeedRun {
   // Every write of the last writer completes, and every chunk takes a new write and is readable.
   Status CheckProgress() {
     return CheckProgressOf(final_writer_ ? final_writer_ : workload_->FindWriter());
+  }
+
+  Status CheckProgressWithImpairedNode() {
+    const auto count_unordered_merges = [] {
+      const auto& counts = GetTestHooks().coverage_counts;
+      const auto entry = counts.find("merge_could_not_order_unanswered_write");
+      return entry == counts.end() ? 0 : entry->second;
+    };
+    const uint64_t initial_count = count_unordered_merges();
+    ImpairNode(*faults_, faults_->DrawChunkserver());
+    const Status status = CheckProgress();
+    faults_->RepairAll();
+    // M5, K651. Only the third member is a witness for an unanswered write that a cut has passed.
+    if (status.code() == StatusCode::kTimeout && count_unordered_merges() > initial_count) {
+      return CheckProgress().WithContext("no progress after the third member's return");
+    }
+    return status.WithContext("no progress with one node impaired");
   }
 
   // Opens a new writer if `writer` is null.
