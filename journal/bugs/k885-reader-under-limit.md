@@ -9,4 +9,6 @@
 | Answering before the journal is read | The answer would be outdated |
 | Exempting the journal's reads | A chunkserver cannot tell them from other reads, so any client could claim the exemption |
 
+It is no starvation like [K1292](k1292-readers-starve-limited-writer.md): the reader gets the whole limit, and its call took 12.2 s with that fix.
+
 **Test.** `test_reader_call_waits_for_journal_under_limit` is expected to fail. It pauses the reader to make the backlog certain.

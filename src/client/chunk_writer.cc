@@ -86,9 +86,20 @@ ChunkWriter::WriteIndex ChunkWriter::Add(ChunkWrite write) {
   return index;
 }
 
+// A write takes its turn under the volume's limits before it waits for its dependencies. Otherwise
+// each write of an overlapping series would queue behind all the writes that were issued later.
 void ChunkWriter::Release(WriteIndex index) {
   Entry& entry = *FindEntry(index);
   entry.state = State::kHeld;
+  if (router_.TryAdmit(entry.write.GetShape())) return HandleAdmission(entry);
+  router_.WaitForAdmission(entry, entry.write.GetShape(), [this, &entry](Duration wait_time) {
+    if (entry.write.issue_time) *entry.write.issue_time += wait_time;  // It is not queue time.
+    HandleAdmission(entry);
+  });
+}
+
+void ChunkWriter::HandleAdmission(Entry& entry) {
+  entry.is_admitted = true;
   SendIfPossible(entry);
   SendCandidates();
 }
@@ -117,14 +128,12 @@ bool ChunkWriter::IsSendable(const Entry& entry) const {
   }
   return std::ranges::all_of(entry.dependencies, [&](WriteIndex dependency_index) {
     const Entry* dependency = FindEntry(dependency_index);
-    return dependency == nullptr ||
-           (dependency->state == State::kSent &&
-            router_.GetThrottle().KeepsOrder(dependency->write.GetShape(), entry.write.GetShape()));
+    return dependency == nullptr || dependency->state == State::kSent;
   });
 }
 
 void ChunkWriter::SendIfPossible(Entry& entry) {
-  if (!IsSendable(entry)) return;
+  if (!entry.is_admitted || !IsSendable(entry)) return;
   // While it waits at the primary, it holds the windows that independent writes need.
   if (entry.incomplete_dependency_count > 0 && !entry.write.payload.empty()) {
     entry.dependent_reservation = dependent_budget_.TryReserve(GetCost(entry.write.payload.size()));
@@ -141,7 +150,7 @@ void ChunkWriter::SendIfPossible(Entry& entry) {
     entry.first_completed_below = entries_.front()->wire_id;
   }
   entry.may_use_reserve = entry.omits_payload = false;
-  router_.StartCall(entry, chunk_.index, entry.write.GetShape());
+  router_.StartAdmittedCall(entry, chunk_.index, entry.write.GetShape());
   candidates_.insert(entry.dependents.begin(), entry.dependents.end());
 }
 
@@ -343,9 +352,11 @@ void ChunkWriter::ReportNoSpace(const Entry& entry, const Status& status, bool i
 std::optional<ChunkWriter::WriteIndex> ChunkWriter::FindLastHeldDiscardAfter(
     WriteIndex index) const {
   if (FindEntry(index)->write.payload.empty() || !listener_.MayCancelWrites()) return std::nullopt;
-  const auto discard = std::ranges::find_if(
-      discards_.rbegin(), discards_.rend(),
-      [this](WriteIndex other) { return FindEntry(other)->state == State::kHeld; });
+  const auto discard =
+      std::ranges::find_if(discards_.rbegin(), discards_.rend(), [this](WriteIndex other) {
+        const Entry& entry = *FindEntry(other);
+        return entry.state == State::kHeld && !IsSendable(entry);
+      });
   if (discard == discards_.rend() || *discard < index) return std::nullopt;
   return *discard;
 }

@@ -87,7 +87,7 @@ class ChunkWriter {
  private:
   enum class State : uint8_t {
     kUnreleased,
-    kHeld,  // Waits for its dependencies or for kMaxRequestSpan.
+    kHeld,  // Waits for the volume's limits, its dependencies or kMaxRequestSpan.
     kSent,
     kNoSpace,  // Retried periodically. Its dependents are held.
     // A delayed copy could still be applied, until the primary has seen a `completed_below` above
@@ -117,6 +117,7 @@ class ChunkWriter {
     RequestId first_completed_below = 0;  // No attempt has had a lower `completed_below`.
     SnapshotId issue_snapshot_id = owner.router_.GetSnapshotId();  // See UnansweredWrite.
     State state = State::kUnreleased;
+    bool is_admitted = false;  // By the volume's limits.
     bool may_use_reserve = false;
     bool has_repetition = false;         // A Repetition has sent it.
     bool omits_payload = false;          // See kWrite.
@@ -158,6 +159,8 @@ class ChunkWriter {
 
   // Returns null if the write is complete.
   Entry* FindEntry(WriteIndex index) const;
+  void HandleAdmission(Entry& entry);
+  // Disregards the volume's limits.
   bool IsSendable(const Entry& entry) const;
   void SendIfPossible(Entry& entry);
   void SendCandidates();

@@ -5,6 +5,7 @@
 #include "base/test_hooks.h"
 #include "base/tuning.h"
 #include "client/retry_delay.h"
+#include "rpc/volume_limits.h"
 
 namespace cleat {
 namespace {
@@ -115,6 +116,7 @@ void PrimaryCaller::SetServer(std::shared_ptr<ShardConnection> server) {
   server_ = std::move(server);
   RestartServerTimeout();
   refused_calls_.clear();
+  over_limit_index_.reset();
   flows_ = {};
   for (const auto& [index, call] : calls_) {
     call->send_time_.reset();
@@ -298,6 +300,11 @@ void PrimaryCaller::HandleResponse(PrimaryCall& call, const Result<Duration>& di
 void PrimaryCaller::HandleRefusal(PrimaryCall& call, const Status& status) {
   if (call.index_ == calls_.begin()->first) RecordFailure(status);
   refused_calls_.emplace(call.index_, &call);
+  if (IsOverLimitError(status)) {
+    if (!HasCallOverLimit()) over_limit_index_ = call.index_;
+  } else if (over_limit_index_ == call.index_) {
+    over_limit_index_.reset();
+  }
   if (std::exchange(transient_error_, status).ok()) listener_.HandleStall();
 }
 

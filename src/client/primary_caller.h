@@ -55,6 +55,8 @@ class PrimaryCaller {
   void FailCalls(const Status& status);
 
   bool HasCalls() const { return !calls_.empty(); }
+  // Whether the server has refused an incomplete call for the volume's limits.
+  bool HasCallOverLimit() const { return over_limit_index_ && calls_.contains(*over_limit_index_); }
   // The time since the last definitive answer, if there is reason to refresh the route.
   std::optional<Duration> GetStall(Instant now) const;
   // Whether the oldest call has made no progress for too long, even if later ones have.
@@ -143,6 +145,7 @@ class PrimaryCaller {
   // in rotation, since the primary may keep refusing only the oldest.
   CallMap refused_calls_;
   uint64_t rotation_index_ = 0;  // Identifies the call that was last resent in rotation.
+  std::optional<uint64_t> over_limit_index_;  // See HasCallOverLimit.
   uint64_t probe_count_ = 0;
   Instant next_probe_time_;
   std::optional<Instant> unanswered_since_;

@@ -43,14 +43,20 @@ Router::Router(ClusterConnections& cluster, const proto::VolumeRoutes& routes,
 }
 
 void Router::StartCall(PrimaryCall& call, uint64_t chunk_index, RequestShape shape) {
-  if (!failure_.ok() || throttle_.TryAdmit(shape.payload_bytes)) {
-    return StartUnthrottledCall(call, chunk_index, shape, &waits_);
-  }
-  const Instant start_time = GetClock().Now();
-  call.throttle_entry_ = throttle_.RunWhenAdmitted(shape, [=, this, &call] {
-    waits_.Add(ClientWait::kVolumeLimit, GetClock().Now() - start_time);
-    StartUnthrottledCall(call, chunk_index, shape, &waits_);
-  });
+  if (TryAdmit(shape)) return StartAdmittedCall(call, chunk_index, shape);
+  WaitForAdmission(call, shape,
+                   [=, this, &call](Duration) { StartAdmittedCall(call, chunk_index, shape); });
+}
+
+void Router::WaitForAdmission(PrimaryCall& call, RequestShape shape,
+                              Callback<void(Duration)> on_admission) {
+  call.throttle_entry_ = throttle_.RunWhenAdmitted(
+      shape,
+      [this, start_time = GetClock().Now(), on_admission = std::move(on_admission)]() mutable {
+        const Duration wait_time = GetClock().Now() - start_time;
+        waits_.Add(ClientWait::kVolumeLimit, wait_time);
+        on_admission(wait_time);
+      });
 }
 
 void Router::StartUnthrottledCall(PrimaryCall& call, uint64_t chunk_index, RequestShape shape,
@@ -219,6 +225,10 @@ void Router::Tick() {
     return;
   }
   for (const uint64_t index : active_chunks_) chunks_[index].Tick(now);
+  if (std::ranges::any_of(active_chunks_,
+                          [this](uint64_t index) { return chunks_[index].HasCallOverLimit(); })) {
+    throttle_.ReserveShare();
+  }
   PollIfDue();
   ScheduleTick();
 }

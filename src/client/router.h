@@ -25,7 +25,6 @@ class Router final : private PrimaryCaller::Listener {
 
   Clock& GetClock() { return cluster_.GetClock(); }
   TimeoutQueue& GetTimeouts() { return timeouts_; }
-  const VolumeThrottle& GetThrottle() const { return throttle_; }
   VolumeId GetVolumeId() const { return volume_id_; }
   uint64_t GetSizeBytes() const { return size_bytes_; }
   uint64_t GetMaxWriteBytes() const { return max_write_bytes_; }
@@ -33,6 +32,17 @@ class Router final : private PrimaryCaller::Listener {
   // See PrimaryCaller::StartCall. The chunk lies within GetSizeBytes. Answers inline only with
   // GetFailure.
   void StartCall(PrimaryCall& call, uint64_t chunk_index, RequestShape shape);
+  // The steps of StartCall, for a request that is sent some time after the limits have admitted it.
+  // If TryAdmit fails, WaitForAdmission calls `on_admission` with the time that `call` has waited,
+  // possibly inline, unless the call is cancelled first.
+  bool TryAdmit(RequestShape shape) {
+    return !failure_.ok() || throttle_.TryAdmit(shape.payload_bytes);
+  }
+  void WaitForAdmission(PrimaryCall& call, RequestShape shape,
+                        Callback<void(Duration)> on_admission);
+  void StartAdmittedCall(PrimaryCall& call, uint64_t chunk_index, RequestShape shape) {
+    StartUnthrottledCall(call, chunk_index, shape, &waits_);
+  }
   // As StartCall, for a request that the volume's limits do not count.
   void StartUnthrottledCall(PrimaryCall& call, uint64_t chunk_index, RequestShape shape,
                             WaitTimes<ClientWait>* waits = nullptr);

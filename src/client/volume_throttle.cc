@@ -9,6 +9,22 @@ namespace cleat {
 namespace {
 
 constexpr Duration kQuantum = kLimitCredit / 2;
+// Larger requests have their own queues, so that the other bulk requests do not wait for their
+// debt.
+constexpr uint64_t kMaxBulkQueuePayloadBytes = kMaxRequestBytes / 4;
+
+// These follow the values of RequestShape::GetFlowIndex.
+constexpr size_t kSerialQueueIndex = RequestShape::kFlowCount;
+constexpr size_t kLargestWriteQueueIndex = kSerialQueueIndex + 1;
+constexpr size_t kLargestReadQueueIndex = kSerialQueueIndex + 2;
+constexpr size_t kReservationQueueIndex = kSerialQueueIndex + 3;
+
+size_t GetQueueIndex(RequestShape shape) {
+  if (shape.payload_bytes > kMaxBulkQueuePayloadBytes) {
+    return shape.is_read ? kLargestReadQueueIndex : kLargestWriteQueueIndex;
+  }
+  return shape.is_serial && !shape.IsBulk() ? kSerialQueueIndex : shape.GetFlowIndex();
+}
 
 LimitCost ScaleCost(const LimitCost& cost, double factor) {
   return {std::chrono::round<Duration>(cost.iops_time * factor),
@@ -43,6 +59,13 @@ std::shared_ptr<void> VolumeThrottle::RunWhenAdmitted(RequestShape shape, Callba
   return admission;
 }
 
+void VolumeThrottle::ReserveShare() {
+  if (limits_ == VolumeLimits() || std::exchange(has_queued_reservation_, true)) return;
+  queue_.PushBack(kReservationQueueIndex, kQuantum.count(),
+                  {.debt = {kQuantum, kQuantum}, .limits = limits_, .is_reservation = true});
+  if (!dispatcher_.IsRunning()) dispatcher_ = AdmitWaiting();
+}
+
 // Each slice takes a round trip, which must not lower the rate.
 Duration VolumeThrottle::GetSliceCost() const { return std::max(kQuantum, 2 * charge_latency_); }
 
@@ -50,6 +73,7 @@ Task<> VolumeThrottle::AdmitWaiting() {
   while (!queue_.IsEmpty()) {
     while (!HasCredit()) co_await credit_returned_.Wait();
     Entry entry = queue_.Pop();
+    if (entry.is_reservation) has_queued_reservation_ = false;
     const std::shared_ptr<Callback<>> admission = std::exchange(entry.admission, {}).lock();
     if (admission) {
       entry.debt = limits_.ComputeCost(entry.shape.payload_bytes);

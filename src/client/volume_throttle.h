@@ -15,8 +15,9 @@ namespace cleat {
 // to wait before that credit is used again. A volume below its limits so waits for nothing. While
 // no primary answers, the handle keeps its last share of the limits.
 //
-// Serial writes and the flows of RequestShape take turns by cost. The cost of a large request is
-// charged in slices, for which only its own flow waits. Not thread-safe.
+// Serial writes, the largest reads and writes, and the flows of RequestShape take turns by cost.
+// The cost of a large request is charged in slices, for which only its own flow waits. Not
+// thread-safe.
 class VolumeThrottle {
  public:
   using ChargeSender = Callback<Task<Result<ChargeResponse>>(LimitCost)>;
@@ -27,15 +28,14 @@ class VolumeThrottle {
   const VolumeLimits& GetLimits() const { return limits_; }
   // A change cancels the debt of earlier requests.
   void SetLimits(const VolumeLimits& limits);
-  // Whether two requests are admitted in the order of their calls.
-  bool KeepsOrder(RequestShape first, RequestShape second) const {
-    return limits_ == VolumeLimits() || GetQueueIndex(first) == GetQueueIndex(second);
-  }
   // Accounts for a request and returns true, if it may be sent now.
   bool TryAdmit(uint64_t payload_bytes);
   // Calls `start` once the request may be sent, in order within its flow, and possibly inline.
   // Destroying the result cancels that.
   [[nodiscard]] std::shared_ptr<void> RunWhenAdmitted(RequestShape shape, Callback<> start);
+  // Charges one turn without sending a request. To be called on each tick while a primary refuses a
+  // request for the limits: its buckets recover only if the other requests leave a share unused.
+  void ReserveShare();
 
  private:
   struct Entry {
@@ -43,11 +43,9 @@ class VolumeThrottle {
     RequestShape shape;
     LimitCost debt;       // Set once the request has been admitted.
     VolumeLimits limits;  // Under which `debt` was computed.
+    bool is_reservation = false;
   };
 
-  static size_t GetQueueIndex(RequestShape shape) {
-    return shape.is_serial && !shape.IsBulk() ? RequestShape::kFlowCount : shape.GetFlowIndex();
-  }
   Duration GetSliceCost() const;
   Task<> AdmitWaiting();
   bool HasCredit() const;
@@ -67,6 +65,7 @@ class VolumeThrottle {
   LimitBuckets local_buckets_{kLimitBurstDuration};
   Instant shared_admission_time_ = Instant::min();
   FairQueue<size_t, Entry> queue_;
+  bool has_queued_reservation_ = false;
   Duration charge_latency_{};
   double competing_handle_count_ = 1;  // An estimate, from the times of consecutive admissions.
   Condition credit_returned_;

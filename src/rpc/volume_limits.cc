@@ -9,6 +9,7 @@ constexpr uint64_t kMinBytesPerSecond = kMiB;
 constexpr uint64_t kMaxBytesPerSecond = kTiB;
 // Far above the cost of the largest request at the lowest limit.
 constexpr Duration kMaxDebt = 10min;
+constexpr std::string_view kOverLimitMessage = "the volume exceeds its IOPS or bandwidth limit";
 
 Duration DivideByRate(uint64_t amount, uint64_t amount_per_second) {
   return amount_per_second == 0 ? 0ns : Duration(amount * std::nano::den / amount_per_second);
@@ -48,6 +49,12 @@ Status VolumeLimits::Validate() const {
             kMinBytesPerSecond / kMiB, kMaxBytesPerSecond / kTiB, bytes_per_second};
   }
   return {};
+}
+
+Status MakeOverLimitError() { return {StatusCode::kOverloaded, "{}", kOverLimitMessage}; }
+
+bool IsOverLimitError(const Status& status) {
+  return status.code() == StatusCode::kOverloaded && status.message().ends_with(kOverLimitMessage);
 }
 
 void LimitBuckets::Charge(const LimitCost& cost, Instant now, int64_t weight) {

@@ -44,6 +44,10 @@ void EncodeLimits(const VolumeLimits& limits, Proto& message) {
   message.set_bandwidth_limit(limits.bytes_per_second);
 }
 
+// A primary's refusal of a request that exceeds the limits. Clients recognize it by its message.
+Status MakeOverLimitError();
+bool IsOverLimitError(const Status& status);
+
 // One token bucket for each limit. A charge always succeeds, and may leave a debt.
 class LimitBuckets {
  public:

@@ -79,7 +79,7 @@ class VolumeLimiter {
     if (delay > 0ns && delay + cost.GetMax() > max_debt_ &&
         shard_buckets_.GetDelay(credential_id, now) > 0ns) {
       CLEAT_COVER("request_over_volume_limit");
-      return {StatusCode::kOverloaded, "the volume exceeds its IOPS or bandwidth limit"};
+      return MakeOverLimitError();
     }
     shard_buckets_.Charge(credential_id, cost, now);
     return {};

@@ -172,6 +172,52 @@ TEST_F(VolumeLimitsTest, SerialWritePassesABurstUnlessItOverlaps) {
   EXPECT_EQ(report_count, 0);
 }
 
+// K1292.
+TEST_F(VolumeLimitsTest, OverlappingWritesPrecedeLaterWrites) {
+  loops.clear();
+  Volume& writer = *handles.front();
+  const Buffer small_data = Buffer::CopyFrom("x");
+  const Buffer bulk_data = Buffer::CopyFrom(std::string(256 * kKiB, 'x'));
+  Task<Status> last_write;
+  for (int index = 0; index < 100; ++index) {
+    last_write = writer.Write(0, index % 2 == 0 ? bulk_data : small_data, 1s);
+  }
+  for (uint64_t index = 0; index < 4000; ++index) {
+    std::ignore = writer.Write(kMiB + 2 * index, small_data);
+  }
+  EXPECT_TRUE(IsOk(cluster->RunTask(std::move(last_write))));
+}
+
+// K1292.
+TEST_F(VolumeLimitsTest, OnlyTheLargestRequestsWaitForTheDebtOfOne) {
+  SetLimits({.bytes_per_second = kMiB});
+  simulation.RunFor(2s);
+  loops.clear();
+  simulation.RunFor(1s);
+  Volume& reader = *handles.back();
+  ASSERT_TRUE(IsOk(cluster->RunTask(reader.Read({0, 16 * kMiB}, kNoTimeout)).status()));
+  const Task<Result<Buffer>> read = reader.Read({kChunkBytes, 16 * kMiB}, kNoTimeout);
+  EXPECT_TRUE(IsOk(cluster->RunTask(reader.Read({0, 256 * kKiB}, 1s)).status()));
+  simulation.RunFor(14s);
+  EXPECT_FALSE(read.IsDone());
+  simulation.RunFor(4s);
+  EXPECT_TRUE(read.IsDone());
+}
+
+// K1292. The idle writer does not know of the new limit, so its writes are not charged.
+TEST_F(VolumeLimitsTest, RefusedWriteCompletesBesideReadersAtTheLimit) {
+  loops.clear();
+  SetLimits({.iops = 1000, .bytes_per_second = kMiB});
+  for (size_t index = 0; index < kDepth; ++index) {
+    loops.push_back(RepeatRequest(*handles[1 + index % 2], AccessMode::kReader, 0));
+  }
+  simulation.RunFor(3s);
+  const Buffer data = Buffer::CopyFrom(std::string(3 * kMiB / 2, 'x'));
+  std::ignore = handles.front()->Write(kMiB, data);
+  EXPECT_TRUE(IsOk(cluster->RunTask(handles.front()->Write(4 * kMiB, data, 5s))));
+  EXPECT_NEAR(MeasureRequestsPerSecond(), 256, 10);
+}
+
 TEST_F(VolumeLimitsTest, PrimaryRefusesAClientThatIgnoresTheLimit) {
   loops.clear();
   SetLimits({.iops = 10});
