@@ -156,4 +156,4 @@ The default seeds cover slow nodes and handovers: of 500, 50 found a slow node a
 ## Release 0.4.0
 
 Seeds 1 to 100,000 ran on `207f5f2b` in one run. Two failed, both with a chunk that did not serve, and none with a loss or a wrong answer: 26605 by [K922](bugs/k922-record-damaged-after-witnessed-start.md),
-and 59343 probably by [K1213](bugs/k1213-k1251-k1252-lifetime-of-forks.md). With `--faults clones`, [14 of 20,000](bugs/k1293-seeds-with-clones.md) failed.
+and 59343 by [K1213](bugs/k1213-k1251-k1252-lifetime-of-forks.md). With `--faults clones`, [14 of 20,000](bugs/k1293-seeds-with-clones.md) failed.

@@ -18,6 +18,9 @@
 
 **A later test.** Eight rounds of [an independent check of recorded histories](k1211-k1212-repeated-writes-and-snapshots.md) (model-run) had these fixes and K1250's, and showed no loss, wrong answer or stalled probe.
 
-Seed 59343 of `207f5f2b` probably shows the limit above. Without any rollback, a member that had copied in an epoch which never served was excluded, although the log had its floor. That forks were combined there is inferred.
+**Seed 59343 of `207f5f2b`** shows the limit above, as a debugger confirmed. A member with forks of epochs 2, 4 and 6 took part in the merge of epoch 7, and took the floor 200 of epoch 6. Its primary lost power 130 ms later.
+Epochs 8 and 9 each added a fork, and those of 6 and 8 were combined. Neither excluded the floor, but their combination did, with the earlier one's checkpoint of 186. No disk was rolled back.
+
+No fix was attempted. Another choice of the pair only moves the case, since each combination excludes something. `CopyOfAnUnservedEpochIsKept` is expected to fail: its trace has the same combination and refusal, and it depends on no seed of a search.
 
 **Leads of that test, by reading and not reproduced.** A member that is upgraded during an outage may be refused as a witness's partner, since K1210's fix takes an unserved sealed epoch as stable. An idle chunk's copy may begin again after both its source and its receiver restart.

@@ -771,23 +771,53 @@ TEST_F(CopiedCutTest, CopyAfterTheForkResumesAfterARestart) {
 }
 
 // K1213. The fork of the last merge exceeds kMaxForksPerReplica, unless the copy ends the others.
-TEST_F(CopiedCutTest, CopyAfterSeveralForksIsKeptThroughAnother) {
-  for (size_t count = 0; count < kMaxForksPerReplica; ++count) {
-    StartEpochWithoutLaggingMember();
-    // Makes the last two forks the closest.
-    if (count + 1 == kMaxForksPerReplica) break;
-    cluster->StopNodeGracefully(*primary);
-    simulation.RunFor(15s);
-    cluster->StartNode(*primary);
-    WriteAllCells();
+class CopyAfterSeveralForksTest : public CopiedCutTest {
+ protected:
+  void AddMaxForks() {
+    for (size_t count = 0; count < kMaxForksPerReplica; ++count) {
+      StartEpochWithoutLaggingMember();
+      // Makes the last two forks the closest.
+      if (count + 1 == kMaxForksPerReplica) break;
+      cluster->StopNodeGracefully(*primary);
+      simulation.RunFor(15s);
+      cluster->StartNode(*primary);
+      WriteAllCells();
+    }
   }
+
+  // Returns the status of a write that needs `lagging`, after one more merge without it.
+  Status WriteAfterAnotherFork() {
+    lagging->machine.LosePower();
+    cluster->SetMessageFilter(nullptr);
+    StartEpochWithoutLaggingMember();
+    current->machine.LosePower();
+    cluster->StartNode(*lagging);
+    return cluster->RunTask(writer->Write({0, 1}, 15s));
+  }
+};
+
+TEST_F(CopyAfterSeveralForksTest, CopyAfterSeveralForksIsKeptThroughAnother) {
+  AddMaxForks();
   CopyUntil(CopyStage::kWithinPass);
-  lagging->machine.LosePower();
-  cluster->SetMessageFilter(nullptr);
-  StartEpochWithoutLaggingMember();
-  current->machine.LosePower();
-  cluster->StartNode(*lagging);
-  EXPECT_TRUE(IsOk(cluster->RunTask(writer->Write({0, 1}, 15s))));
+  EXPECT_TRUE(IsOk(WriteAfterAnotherFork()));
+}
+
+// A primary that never serves removes no forks.
+TEST_F(CopyAfterSeveralForksTest, DISABLED_CopyOfAnUnservedEpochIsKept) {
+  AddMaxForks();
+  cluster->StopNodeGracefully(*current);
+  simulation.RunFor(200ms);
+  primary->machine.LosePower();
+  cluster->SetMessageFilter([this](const NetworkPort&, const NetworkPort&, const Message& sent) {
+    const auto request = MatchMessage(sent, kReadImage);
+    const bool is_dropped = request && request->body.range.offset > 0;
+    is_copy_blocked |= is_dropped;
+    return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  for (Node* node : {primary, lagging}) cluster->StartNode(*node);
+  ASSERT_TRUE(cluster->RunUntil([this] { return is_copy_blocked; }, 10s));
+  simulation.RunFor(100ms);
+  EXPECT_TRUE(IsOk(WriteAfterAnotherFork())) << "the intact member was taken for diverged";
 }
 
 // K1093. The copied cut has the seq of a write that its epoch has voided. A rollback to before the
