@@ -86,6 +86,10 @@ Task<Errno> FileEditor::RunDataChange(InodeNumber number, DataChange change,
                                       ByteRange checked_range, bool is_serial) {
   const auto may_lack_space = [&] { return !checked_range.empty() && queue_.HasLackedSpace(); };
   const bool is_commit = is_serial && checked_range.length <= kMaxSmallPayloadBytes;
+  const auto has_queue_capacity = [&] {
+    return queue_.HasCapacity(number, is_commit,
+                              [&] { return FindWriteTargets(number, checked_range); });
+  };
   while (true) {
     if (may_lack_space() && co_await LacksClusterSpace(number, checked_range)) {
       inodes_.DeleteInodesKeptForReaders();
@@ -94,8 +98,8 @@ Task<Errno> FileEditor::RunDataChange(InodeNumber number, DataChange change,
     if (!queue_.GetFailure().ok()) co_return EIO;
     const auto entry = partial_truncations_.find(number);
     const ChangeNumber truncation = entry == partial_truncations_.end() ? 0 : entry->second;
-    if (!queue_.HasCapacity(number, is_commit)) {
-      while (!queue_.HasCapacity(number, is_commit)) co_await queue_.WaitForAnyCompletion();
+    if (!has_queue_capacity()) {
+      while (!has_queue_capacity()) co_await queue_.WaitForAnyCompletion();
     } else if (!journal_.HasCapacity()) {
       co_await journal_.WaitForCapacity();
     } else if (!journal_.IsDurable(truncation)) {
@@ -177,6 +181,27 @@ Task<bool> FileEditor::LacksClusterSpace(InodeNumber number, ByteRange range) {
   co_return false;
 }
 
+std::optional<ExtentMap> FileEditor::ReserveHoles(InodeNumber number, ByteRange range) {
+  const uint64_t unit_bytes = ChooseAllocationUnit(metadata_.GetInode(number).extents, range.offset,
+                                                   volume_.GetSizeBytes());
+  auto extents = allocator_.ReserveExtents(number, AlignOutward(range, unit_bytes));
+  if (extents) return extents;
+  return allocator_.ReserveExtents(number, AlignOutward(range, kExtentAlignmentBytes));
+}
+
+std::vector<Extent> FileEditor::FindWriteTargets(InodeNumber number, ByteRange range) {
+  if (range.empty() || CheckFileRange(number, range) != 0) return {};
+  const ExtentMap& extents = metadata_.GetInode(number).extents;
+  std::vector<Extent> targets = extents.FindExtents(range);
+  if (extents.FindHoles(range).empty()) return targets;
+  // The allocator is deterministic, so the write gets the same space.
+  if (const std::optional<ExtentMap> reserved = ReserveHoles(number, range)) {
+    AppendExtents(targets, *reserved, range);
+    allocator_.CancelReservation(*reserved);
+  }
+  return targets;
+}
+
 Task<Errno> FileEditor::StartWrite(InodeNumber number, uint64_t offset, const Buffer& data,
                                    bool is_serial) {
   const ByteRange range = {offset, data.size()};
@@ -215,10 +240,7 @@ Task<Errno> FileEditor::SendWrite(InodeNumber number, uint64_t offset, const Buf
 
   ExtentMap reserved;
   if (has_holes) {
-    const uint64_t unit_bytes = ChooseAllocationUnit(inode.extents, offset, volume_.GetSizeBytes());
-    auto extents = allocator_.ReserveExtents(number, AlignOutward(range, unit_bytes));
-    if (!extents)
-      extents = allocator_.ReserveExtents(number, AlignOutward(range, kExtentAlignmentBytes));
+    std::optional<ExtentMap> extents = ReserveHoles(number, range);
     if (!extents) co_return ENOSPC;
     reserved = *std::move(extents);
   }

@@ -52,6 +52,10 @@ class FileEditor {
   bool MayFitWithoutOrphans(InodeNumber number, ByteRange range) const;
   // Whether a write of `range` would go to a chunk that is known to be full.
   Task<bool> LacksClusterSpace(InodeNumber number, ByteRange range);
+  // Takes free space for a write of `range`. Returns nothing if there is too little.
+  std::optional<ExtentMap> ReserveHoles(InodeNumber number, ByteRange range);
+  // Returns where a write of `range` would go now, except for a unit that it relocates (F5).
+  std::vector<Extent> FindWriteTargets(InodeNumber number, ByteRange range);
   Task<Errno> StartWrite(InodeNumber number, uint64_t offset, const Buffer& data, bool is_serial);
   // Writes in place, except that `relocated_unit` gets new space (F5). `data` covers its old bytes.
   Task<Errno> SendWrite(InodeNumber number, uint64_t offset, const Buffer& data, bool is_serial,

@@ -185,28 +185,40 @@ Task<Status> WriteQueue::WaitForJournalDependencies() {
   return WaitForMatching([](const Request& request) { return request.dependents.journal; });
 }
 
-bool WriteQueue::HasCapacity(InodeNumber inode, bool is_commit) const {
-  const auto is_below_limits = [this](uint64_t factor) {
+bool WriteQueue::HasCapacity(InodeNumber inode, bool is_commit,
+                             absl::FunctionRef<std::vector<Extent>()> find_targets) const {
+  const auto is_below_chunk_limits = [&](uint64_t factor, uint64_t extra_bytes = 0) {
+    const auto has_capacity = [&](const auto& chunk) {
+      return IsBelowChunkLimit(chunk.first, factor, extra_bytes);
+    };
+    // A request counts for the chunk in which it starts.
+    const auto needs_no_reserve = [this](const Extent& target) {
+      return IsBelowChunkLimit(target.volume_range.offset / kChunkBytes);
+    };
+    return std::ranges::all_of(chunk_payload_bytes_, has_capacity) ||
+           std::ranges::all_of(find_targets(), needs_no_reserve);
+  };
+  const auto is_below_limits = [&](uint64_t factor) {
     return requests_.size() < factor * kMaxQueuedRequests &&
-           payload_bytes_ < factor * kMaxWriteBehindBytes && IsBelowChunkLimits(factor);
+           payload_bytes_ < factor * kMaxWriteBehindBytes && is_below_chunk_limits(factor);
   };
   if (deferred_discard_counts_.contains(inode)) return false;
   if (is_below_limits(1)) return true;
   if (request_counts_.contains(inode)) return false;
   if (!is_commit) return is_below_limits(kReserveFactor);
   return requests_.size() < kMaxRequestsWithCommits && payload_bytes_ < kMaxBytesWithCommits &&
-         IsBelowChunkLimits(kReserveFactor, /*extra_bytes=*/2 * kMinWriteBehindBytes);
+         is_below_chunk_limits(kReserveFactor, /*extra_bytes=*/2 * kMinWriteBehindBytes);
 }
 
-bool WriteQueue::IsBelowChunkLimits(uint64_t factor, uint64_t extra_bytes) const {
-  return std::ranges::all_of(chunk_payload_bytes_, [&](const auto& chunk) {
-    const auto [chunk_index, queued_bytes] = chunk;
-    if (queued_bytes < factor * kMinWriteBehindBytes + extra_bytes) return true;
-    const uint64_t limit_bytes = volume_.GetWriteBehindBytes(chunk_index);
-    // The next write, of up to 1 MiB, must fit too.
-    return limit_bytes >= kMaxWriteBehindBytes ||
-           queued_bytes + kMiB <= factor * limit_bytes + extra_bytes;
-  });
+bool WriteQueue::IsBelowChunkLimit(uint64_t chunk_index, uint64_t factor,
+                                   uint64_t extra_bytes) const {
+  const auto chunk = chunk_payload_bytes_.find(chunk_index);
+  const uint64_t queued_bytes = chunk == chunk_payload_bytes_.end() ? 0 : chunk->second;
+  if (queued_bytes < factor * kMinWriteBehindBytes + extra_bytes) return true;
+  const uint64_t limit_bytes = volume_.GetWriteBehindBytes(chunk_index);
+  // The next write, of up to 1 MiB, must fit too.
+  return limit_bytes >= kMaxWriteBehindBytes ||
+         queued_bytes + kMiB <= factor * limit_bytes + extra_bytes;
 }
 
 void WriteQueue::RecordFailure(const Status& status) {

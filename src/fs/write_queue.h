@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <list>
 #include <set>
@@ -56,8 +57,11 @@ class WriteQueue {
   // between. A file that has no incomplete request, such as a commit log, has a reserve, so that it
   // does not wait for other files' bursts. A burst over many files can take all of that, so a
   // small write of a caller that has no other request, which `is_commit` says, has a further one.
-  // Each of the three shrinks with Volume::GetWriteBehindBytes.
-  bool HasCapacity(InodeNumber inode, bool is_commit) const;
+  // Each of the three shrinks with Volume::GetWriteBehindBytes. A chunk at its limit may be
+  // unavailable, so it denies other chunks only the reserves. `find_targets` returns where the
+  // operation would write.
+  bool HasCapacity(InodeNumber inode, bool is_commit,
+                   absl::FunctionRef<std::vector<Extent>()> find_targets) const;
   Task<> WaitForAnyCompletion() { return capacity_freed_.Wait(); }
 
   // Whether a write to a chunk that overlaps `range` has lacked space, and the chunk is still full.
@@ -80,8 +84,8 @@ class WriteQueue {
 
   using RequestList = std::list<Request>;
 
-  // Whether each chunk's payloads are below `factor` times its limit, plus `extra_bytes`.
-  bool IsBelowChunkLimits(uint64_t factor, uint64_t extra_bytes = 0) const;
+  // Whether the chunk's payloads are below `factor` times its limit, plus `extra_bytes`.
+  bool IsBelowChunkLimit(uint64_t chunk_index, uint64_t factor = 1, uint64_t extra_bytes = 0) const;
   void RecordChange(ByteRange range, const Buffer& data);
   Task<> RunDeferredDiscard(RequestList::iterator discard);
   Task<> RecordChunkIfFull(uint64_t chunk_index);

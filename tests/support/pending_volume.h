@@ -25,11 +25,13 @@ class PendingVolume final : public Volume {
   Task<Status> Discard(ByteRange, Duration) override { co_return MakeError(); }
   Task<Status> Retry(RequestId, Duration) override { co_return MakeError(); }
   Task<bool> IsChunkFull(uint64_t) override { co_return false; }
+  uint64_t GetWriteBehindBytes(uint64_t) const override { return write_behind_bytes; }
   Task<Result<Buffer>> Read(ByteRange, Duration) override { return reads.emplace_back().GetTask(); }
   Task<Result<LeadingRun>> FindLeadingRun(ByteRange) override { co_return MakeError(); }
 
   std::vector<PendingWrite> writes;
   std::vector<Promise<Result<Buffer>>> reads;
+  uint64_t write_behind_bytes = UINT64_MAX;
 
  private:
   static Status MakeError() {

@@ -3,17 +3,23 @@
 import os
 import select
 import time
+from pathlib import Path
+
+import pytest
 
 from testbed.cluster import start_cluster
 from testbed.mounts import create_file_system, start_mount, write_and_sync
 from testbed.outcome import IS_CONTROL, check_outcome
-from testbed.processes import pause_processes, resume_processes, start_python
+from testbed.processes import pause_processes, start_python
+from testbed.timing import poll_until
 from testbed.units import KIB, MIB
 
-FILE_COUNT = 44
+CHUNK_COUNT = 6
+STALLED_WRITE_COUNT = 3
+PWRITE_CALL_NUMBER = "18"
 WRITER_SOURCE = """import os, sys
 descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_DSYNC)
-os.pwrite(descriptor, os.urandom(int(sys.argv[2])), 0)
+os.pwrite(descriptor, os.urandom(int(sys.argv[2])), int(sys.argv[3]))
 print("ok")
 sys.stdin.read()
 """
@@ -23,35 +29,39 @@ def has_returned(process, timeout_s=0):
     return bool(select.select([process.stdout], [], [], timeout_s)[0])
 
 
-def test_stalled_chunk_blocks_write_to_other_chunk():
-    """K1306: two replicas of the second chunk are paused, and three processes write 1 MiB each to
-    it. Another overwrites 256 KiB in the first chunk. Control: no replica is paused then."""
-    cluster = start_cluster("--controllers", 1, "--log-size", "16MiB")
-    for rack in ("rack-1", "rack-2", "rack-3"):
-        cluster.add_chunkserver(rack)
-    create_file_system(cluster, "20GiB")
+def is_waiting_in_write(process):
+    directory = Path(f"/proc/{process.pid}")
+    return ((directory / "syscall").read_text().split()[0] == PWRITE_CALL_NUMBER
+            and (directory / "wchan").read_text() == "request_wait_answer")
+
+
+@pytest.mark.parametrize("variant", ["overwrite", "append"])
+def test_stalled_chunk_blocks_write_to_other_chunk(variant):
+    """K1306: two replicas of an idle chunk are paused, and three processes write 1 MiB each to it.
+    Another writes 256 KiB to the first chunk. Control: no replica is paused."""
+    cluster = start_cluster("--controllers", 1, "--chunkservers", 6, "--log-size", "16MiB")
+    create_file_system(cluster, f"{10 * CHUNK_COUNT}GiB")
     path, _ = start_mount(cluster, "writer")
-    files = [path / f"f{index}" for index in range(FILE_COUNT)]
-    for file in files:
+    files_by_chunk = [[] for _ in range(CHUNK_COUNT)]
+    for index in range(STALLED_WRITE_COUNT * CHUNK_COUNT):
+        file = path / str(index)
         write_and_sync(file, os.urandom(MIB))
-    first, second = (set(chunk["replicas"]) for chunk in cluster.list_chunks())
-    pids = [cluster.get_pid(name) for name in sorted(second - first)[:2]]
-    assert len(pids) == 2
-    # Finds each file's chunk.
-    pause_processes(pids)
-    probes = {file: start_python(WRITER_SOURCE, file, 512) for file in files}
-    assert select.select([probe.stdout for probe in probes.values()], [], [], 60)[0]
-    time.sleep(3)
-    stalled_files = [file for file, probe in probes.items() if not has_returned(probe)]
-    resume_processes(pids)
-    assert all(probe.stdout.readline() == "ok\n" for probe in probes.values())
+        # As SpaceAllocator::ChoosePreferredOffset.
+        files_by_chunk[file.stat().st_ino % CHUNK_COUNT].append(file)
     cluster.wait_until_healthy()
-    healthy_file = next(file for file in files if file not in stalled_files)
-    assert len(stalled_files) >= 3
-    time.sleep(1)
-    pause_processes([] if IS_CONTROL else pids)
-    writers = [start_python(WRITER_SOURCE, file, MIB) for file in stalled_files[:3]]
-    time.sleep(3)
-    writers.append(start_python(WRITER_SOURCE, healthy_file, 256 * KIB))
-    check_outcome(has_returned(writers[-1], 12),
+    time.sleep(1)  # A chunk's limit expires after 100 ms without a write.
+    replicas = [set(chunk["replicas"]) for chunk in cluster.list_chunks()]
+    stalled_index = next(index for index, names in enumerate(replicas)
+                         if len(names - replicas[0]) >= 2)
+    paused_names = [] if IS_CONTROL else sorted(replicas[stalled_index] - replicas[0])[:2]
+    pause_processes([cluster.get_pid(name) for name in paused_names])
+    stalled_writers = [start_python(WRITER_SOURCE, file, MIB, 0)
+                       for file in files_by_chunk[stalled_index]]
+    assert len(stalled_writers) == STALLED_WRITE_COUNT
+    # The mount receives requests in order, so these precede the next write.
+    assert IS_CONTROL or poll_until(lambda: all(map(is_waiting_in_write, stalled_writers)), 60)
+    offset = MIB if variant == "append" else 0
+    writer = start_python(WRITER_SOURCE, files_by_chunk[0][0], 256 * KIB, offset)
+    check_outcome(has_returned(writer, 12) and writer.stdout.readline() == "ok\n",
                   "expected the write to the healthy chunk to return within 12 s")
+    assert IS_CONTROL or not any(map(has_returned, stalled_writers))
