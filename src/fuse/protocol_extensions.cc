@@ -15,6 +15,7 @@ namespace {
 constexpr uint32_t kParallelWritesOpenFlag = 1U << 6;
 constexpr uint32_t kPassthroughOpenFlag = 1U << 7;
 constexpr uint32_t kPassthroughInitFlag = 1U << 5;  // In fuse_init_out::flags2.
+constexpr uint32_t kNoExportInitFlag = 1U << 6;     // Likewise.
 constexpr size_t kMaxStackDepthOffset = offsetof(fuse_init_out, flags2) + sizeof(uint32_t);
 struct OpenReply {
   uint64_t handle = 0;
@@ -58,8 +59,11 @@ Status ProcessInitRequest(fuse_session* session, bool enables_passthrough) {
   CLEAT_CHECK(fuse_session_custom_io(session, &io, fuse_session_fd(session)) == 0);
   const auto edit = [enables_passthrough](fuse_init_out& reply) {
     reply.max_pages = kMaxRequestPageCount;
-    if (!enables_passthrough) return;
     reply.flags |= FUSE_INIT_EXT;
+    // No write on another mount would break a delegation of the NFS server. A kernel that ignores
+    // this flag lets the guard refuse those.
+    reply.flags2 |= kNoExportInitFlag;
+    if (!enables_passthrough) return;
     reply.flags2 |= kPassthroughInitFlag;
     std::memcpy(reinterpret_cast<char*>(&reply) + kMaxStackDepthOffset, &kMaxStackDepth,
                 sizeof(kMaxStackDepth));

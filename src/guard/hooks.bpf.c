@@ -107,6 +107,7 @@ enum iter_type { ITER_IOVEC, ITER_BVEC };
 enum {
   kCompatStatusFlag = 0x2,        // TS_COMPAT
   kIoWorkerTaskFlag = 0x10,       // PF_IO_WORKER
+  kKernelThreadFlag = 0x200000,   // PF_KTHREAD
   kX32CallFlag = 0x40000000,      // __X32_SYSCALL_BIT
   kAppendRequestFlag = 0x10,      // IOCB_APPEND
   kPassthroughOpenFlag = 1 << 7,  // FOPEN_PASSTHROUGH
@@ -413,6 +414,9 @@ int BPF_PROG(CheckI386Ioctl, struct file* file, unsigned command) {
 // The hook gets the same arguments for a lease as for a lock.
 static __always_inline bool IsLeaseRequest(void) {
   struct task_struct* task = bpf_get_current_task_btf();
+  // A delegation of the NFS server, whose locks do not pass the hook. On Linux 6.12 neither does,
+  // and the mount refuses the export instead.
+  if (task->flags & kKernelThreadFlag) return true;
   const struct pt_regs* registers = (struct pt_regs*)bpf_task_pt_regs(task);
   const __u32 number = registers->orig_ax & ~kX32CallFlag;
   const bool is_i386 = task->thread_info.status & kCompatStatusFlag;

@@ -24,6 +24,7 @@ from harness.command import (BUILD_DIRECTORY, COMMAND_TIMEOUT_S, get_error, paus
 from harness.files import open_descriptor
 from harness.guest import is_in_guest
 from harness.mount import WITHOUT_PASSTHROUGH, mount_volume
+from harness.nfs import mount_through_nfs
 from harness.split_calls import (IOCB_CMD_PREADV, IOCB_CMD_PWRITEV, kill_writer_during_fault,
                                  transfer_with_aio)
 
@@ -340,3 +341,25 @@ def test_leases_are_refused(writer, reader, file_name):
                     fcntl.fcntl(descriptor, fcntl.F_SETLEASE, mode)
             fcntl.lockf(writable_file, fcntl.LOCK_EX)
             fcntl.fcntl(local_file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+
+
+def test_nfs_client_gets_no_delegation(writer, reader, file_name, tmp_path):
+    """K1224. With one, it would serve each later open from its cache."""
+    def list_delegations():
+        return [line for line in Path("/proc/locks").read_text().splitlines() if "DELEG" in line]
+
+    (tmp_path / file_name).write_bytes(PAGE)
+    with run_guard():
+        if IS_LINUX_6_1:
+            with mount_through_nfs(reader.path) as path:
+                assert (path / file_name).read_bytes() == PAGE
+                append_page(writer.path / file_name)
+                assert (path / file_name).read_bytes() == 2 * PAGE
+                assert not list_delegations()
+        else:
+            for mount in (reader, writer):
+                with pytest.raises(OSError, match=os.strerror(errno.EINVAL)), \
+                        mount_through_nfs(mount.path):
+                    pass
+        with mount_through_nfs(tmp_path) as path, open(path / file_name, "rb"):
+            assert list_delegations()

@@ -53,10 +53,14 @@ def is_in_guest() -> bool:
     return GUEST_PARAMETER in Path("/proc/cmdline").read_text().split()
 
 
+def get_kernel_directory(version: str) -> Path:
+    return BUILD_DIRECTORY / f"guest-linux-{version}"
+
+
 def fetch_kernel(version: str = "6.12") -> Path:
     """Unpack Debian's packages of the kernel and of BusyBox, and return their directory.
     Installing the kernel would change /boot."""
-    kernel_directory = BUILD_DIRECTORY / f"guest-linux-{version}"
+    kernel_directory = get_kernel_directory(version)
     with (BUILD_DIRECTORY / "guest-kernel.lock").open("w") as lock_file, \
             tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY) as directory:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
