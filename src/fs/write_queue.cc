@@ -17,6 +17,7 @@ constexpr size_t kMaxRequestsWithCommits = 3 * kMaxQueuedRequests;
 // Well below the smallest reserve of a full disk, which must take all of these and the journal.
 constexpr uint64_t kMaxBytesWithCommits = kReserveFactor * kMaxWriteBehindBytes + 4 * kMiB;
 constexpr Duration kNoSpaceWarningInterval = 10s;
+constexpr Duration kFullChunkPollInterval = 1s;
 // PostgreSQL fills each new WAL segment with zeros, and extends tables with pages of zeros.
 constexpr size_t kMinDiscardedWriteBytes = 4 * kKiB;
 
@@ -135,7 +136,8 @@ Task<Status> WriteQueue::SendRequest(ByteRange range, Buffer data, WriteOptions 
       next_warning_time_ = clock_.Now() + kNoSpaceWarningInterval;
     }
     // The status does not say which part lacked space.
-    full_chunk_indexes_.insert({range.offset / kChunkBytes, (range.end() - 1) / kChunkBytes});
+    RecordFullChunk(range.offset / kChunkBytes);
+    RecordFullChunk((range.end() - 1) / kChunkBytes);
     status = co_await volume_.Retry(request_id, kNoTimeout);
   }
   co_return status;
@@ -157,7 +159,20 @@ Task<> WriteQueue::FindFullChunks() {
 }
 
 Task<> WriteQueue::RecordChunkIfFull(uint64_t chunk_index) {
-  if (co_await volume_.IsChunkFull(chunk_index)) full_chunk_indexes_.insert(chunk_index);
+  if (co_await volume_.IsChunkFull(chunk_index)) RecordFullChunk(chunk_index);
+}
+
+void WriteQueue::RecordFullChunk(uint64_t chunk_index) {
+  full_chunk_indexes_.insert(chunk_index);
+  if (!full_chunk_poller_.IsRunning()) full_chunk_poller_ = PollFullChunks();
+}
+
+// One chunk that is still full suffices for HasLackedSpace, and a write checks its own.
+Task<> WriteQueue::PollFullChunks() {
+  while (HasLackedSpace() && failure_.ok()) {
+    co_await Sleep(clock_, kFullChunkPollInterval);
+    co_await IsFull({0, kMaxVolumeBytes});
+  }
 }
 
 template <typename Predicate>

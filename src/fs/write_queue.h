@@ -68,6 +68,7 @@ class WriteQueue {
   Task<bool> IsFull(ByteRange range);
   // Treats each chunk that is full now as one that has lacked space.
   Task<> FindFullChunks();
+  // Becomes false within about a second after all such chunks have space again.
   bool HasLackedSpace() const { return !full_chunk_indexes_.empty(); }
 
   const Status& GetFailure() const { return failure_; }
@@ -88,7 +89,9 @@ class WriteQueue {
   bool IsBelowChunkLimit(uint64_t chunk_index, uint64_t factor = 1, uint64_t extra_bytes = 0) const;
   void RecordChange(ByteRange range, const Buffer& data);
   Task<> RunDeferredDiscard(RequestList::iterator discard);
+  void RecordFullChunk(uint64_t chunk_index);
   Task<> RecordChunkIfFull(uint64_t chunk_index);
+  Task<> PollFullChunks();
   Task<> RunUnusedRangeDiscard(ByteRange range);
   // These discard the range if `data` is empty.
   Task<> RunRequest(RequestList::iterator request, Buffer data, WriteOptions options);
@@ -112,6 +115,7 @@ class WriteQueue {
   absl::flat_hash_map<uint64_t, uint64_t> chunk_payload_bytes_;  // By chunk index. Without zeros.
   Condition capacity_freed_;
   Instant next_warning_time_;
+  Task<> full_chunk_poller_;
   TaskGroup tasks_;
   DiscardScheduler discard_scheduler_;
 };

@@ -93,6 +93,18 @@ TEST_F(MountTest, WriterWithoutSpaceTakesThatOfReadersFile) {
   EXPECT_EQ(Run(replica_->Read(file_, {0, 1})).error, ESTALE);
 }
 
+// K1340.
+TEST_F(MountTest, DeletedFileIsKeptForReaderOnceClusterHasSpaceAgain) {
+  ASSERT_EQ(Run(replica_->OpenFile(file_, /*is_read_write=*/false)), 0);
+  storage.reports_full = true;
+  scheduler.RunUntilDone(primary_->GetWriter()->FindFullChunks());
+  scheduler.RunFor(5s);
+  storage.reports_full = false;
+  scheduler.RunFor(2s);
+  RemoveFile();
+  EXPECT_EQ(Run(replica_->Read(file_, {0, 1})).data.view(), "a");
+}
+
 TEST_F(MountTest, ReadWriteOpenWaitsForEveryReturnedWrite) {
   Writer& primary = *primary_->GetWriter();
   ASSERT_TRUE(Run(primary.RequestWriteBehind()).ok());
