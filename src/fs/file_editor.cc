@@ -357,7 +357,11 @@ Task<Errno> FileEditor::ZeroExtents(InodeNumber number, const std::vector<Extent
 }
 
 Task<Errno> FileEditor::ChangeAttributes(InodeNumber number, AttributeChanges changes) {
-  return RunDataChange(number, [=, this] { return StartAttributeChange(number, changes); });
+  const DataChange change = [&] { return StartAttributeChange(number, changes); };
+  if (changes.size_bytes) co_return co_await RunDataChange(number, change);
+  // As a change of a name, this uses only the journal, and does not wait for the file's writes.
+  co_await journal_.WaitForCapacity();
+  co_return queue_.GetFailure().ok() ? co_await change() : EIO;
 }
 
 Task<Errno> FileEditor::StartAttributeChange(InodeNumber number, const AttributeChanges& changes) {

@@ -547,6 +547,21 @@ TEST(FileSystemTest, LargestCommitsPassBulkWritesAndFitTheReserveOfFullDisks) {
   EXPECT_LE(commit_count, 32);
 }
 
+// K1342. The file daemon admits no other request during that call.
+TEST(FileSystemTest, ModeChangeDoesNotWaitForQueuedWrites) {
+  TestFileSystem system;
+  const InodeNumber file = system.CreateFile("file", "old");
+  const Inode& inode = system.writer->GetMetadata().GetInode(file);
+  system.storage.stalled_range = inode.extents.FindExtents().front().volume_range;
+  std::vector<Task<Errno>> writes(200);
+  for (Task<Errno>& write : writes) write = system.writer->Write(file, 0, Buffer::CopyFrom("n"));
+  const Task<Errno> change = system.writer->ChangeAttributes(file, {.permissions = 0400});
+  system.scheduler.RunFor(1s);
+  ASSERT_TRUE(writes.back().IsRunning());
+  EXPECT_TRUE(change.IsDone());
+  EXPECT_EQ(inode.attributes.mode, S_IFREG | 0400);
+}
+
 TEST(FileSystemTest, OneCompletionAdmitsOneWaitingWrite) {
   TestFileSystem system;
   const InodeNumber file = system.CreateFile("file", "old");
