@@ -134,6 +134,10 @@ int pfsd_mount(const char* /*cluster*/, const char* volume, int /*host_id*/, int
     const std::string socket_path = cleat::file_service::GetDefaultSocketPath(volume);
     const auto attachment = std::make_shared<Attachment>();
     Errno error = attachment->Attach(socket_path, /*is_writer=*/false);
+    // Open files, and children that were forked earlier, keep the previous one.
+    if (const AttachmentPointer previous = FindMount(volume); error == 0 && previous) {
+      attachment->SharePromotion(*previous);
+    }
     if (error == 0 && (flags & kWriteMountFlag) != 0) error = attachment->Promote();
     if (error == 0) {
       ExchangeMount(volume, attachment);

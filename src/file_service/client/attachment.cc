@@ -115,6 +115,12 @@ Errno Attachment::Promote() {
   return error;
 }
 
+void Attachment::SharePromotion(const Attachment& other) {
+  if (IsReadOnly() && other.IsReadOnly() && daemon_id_ == other.daemon_id_) {
+    is_writer_ = other.is_writer_;
+  }
+}
+
 Errno Attachment::StatFileSystem(struct statvfs& usage) {
   return CallDaemon({.operation = Operation::kStatFileSystem}, {}, ViewWritableBytes(usage)).error;
 }

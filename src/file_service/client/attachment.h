@@ -39,6 +39,9 @@ class Attachment {
                       std::span<char> output = {});
 
   Errno Promote();
+  // If both are read-only and use one daemon, a promotion of either then applies to both. Call
+  // before another thread uses this one.
+  void SharePromotion(const Attachment& other);
   Errno StatFileSystem(struct statvfs& usage);
   Errno StatPath(const char* path, struct stat& attributes);
   Errno Rename(const char* source_path, const char* target_path);
