@@ -38,6 +38,19 @@ Errno ReplyWithReloadDirectory(fuse_req_t request) {
   return kReplied;
 }
 
+// Write access suffices to truncate, to set the times to the present, and for the change with which
+// the kernel clears a file's set-ID bits.
+bool RequiresOwnership(const Inode& inode, const AttributeChanges& changes) {
+  const uint32_t mode = inode.attributes.mode;
+  if (changes.uid || changes.gid) return true;
+  if (changes.permissions) {
+    const uint32_t revocable_bits = mode & (S_ISUID | S_ISGID);
+    return !inode.IsRegularFile() || (*changes.permissions | revocable_bits) != mode;
+  }
+  return !changes.size_bytes && (changes.access_time_ns || changes.modification_time_ns) &&
+         (mode & (S_IWGRP | S_IWOTH)) == 0;
+}
+
 }  // namespace
 
 InodeNumber InodeHandler::FindEntry(fuse_req_t request, const EntryName& entry) const {
@@ -176,12 +189,14 @@ Task<Errno> InodeHandler::Rename(fuse_req_t /*request*/, const EntryName& source
 }
 
 Task<Errno> InodeHandler::ChangeAttributes(fuse_req_t request, InodeNumber number,
-                                           AttributeChanges changes) {
-  // The kernel may have checked the call against an owner from before the promotion (K1070).
+                                           AttributeChanges changes, bool has_explicit_time) {
+  // The kernel may have checked the call against an owner from before the promotion (K1070, K1343).
   const Inode* inode = context_.GetMetadata().FindInode(number);
-  if (const uid_t uid = fuse_req_ctx(request)->uid; context_.MayHaveStaleOwner(number) &&
-                                                    inode != nullptr && uid != 0 &&
-                                                    uid != inode->attributes.uid) {
+  const uid_t uid = fuse_req_ctx(request)->uid;
+  if (inode != nullptr && uid != 0 && uid != inode->attributes.uid &&
+      (context_.MayHaveStaleOwner(number) ||
+       (context_.IsFormerOwner(number, uid) &&
+        (has_explicit_time || RequiresOwnership(*inode, changes))))) {
     co_return EPERM;
   }
   if (changes.size_bytes || changes.uid || changes.gid) {
@@ -197,6 +212,7 @@ Task<Errno> InodeHandler::ChangeAttributes(fuse_req_t request, InodeNumber numbe
   }
   if (const Errno error = co_await context_.Refresh(request); error != 0 && error != EINTR)
     co_return error;
+  context_.DropFormerOwners(number);
   co_return ReplyWithAttributes(request, number);
 }
 

@@ -25,7 +25,9 @@ class InodeHandler {
   Task<Errno> Remove(fuse_req_t request, const EntryName& entry, bool is_directory);
   Task<Errno> Rename(fuse_req_t request, const EntryName& source, const EntryName& target,
                      unsigned flags);
-  Task<Errno> ChangeAttributes(fuse_req_t request, InodeNumber number, AttributeChanges changes);
+  // `has_explicit_time` says that a time in `changes` is the caller's, and not the present.
+  Task<Errno> ChangeAttributes(fuse_req_t request, InodeNumber number, AttributeChanges changes,
+                               bool has_explicit_time);
 
  private:
   // Returns 0 if there is no such entry or directory. The inode of a reload may have been deleted.

@@ -197,13 +197,18 @@ void AddDataOperations(fuse_lowlevel_ops& operations) {
   operations.setattr = [](fuse_req_t request, fuse_ino_t inode, struct stat* values, int fields,
                           fuse_file_info*) {
     const AttributeChanges changes = ConvertToChanges(*values, fields);
+    const bool has_explicit_time =
+        (changes.access_time_ns && (fields & FUSE_SET_ATTR_ATIME_NOW) == 0) ||
+        (changes.modification_time_ns && (fields & FUSE_SET_ATTR_MTIME_NOW) == 0);
     WriteDrainer& drainer = GetDispatcher(request).GetContext().write_drainer;
     if (drainer.RecordAttributeChange(GetThreadId(request), inode)) {
       fuse_reply_err(request, EROFS);
     } else if (changes.size_bytes) {
-      DispatchFileChange<&InodeHandler::ChangeAttributes>(request, inode, inode, changes);
+      DispatchFileChange<&InodeHandler::ChangeAttributes>(request, inode, inode, changes,
+                                                          has_explicit_time);
     } else {
-      Dispatch<&InodeHandler::ChangeAttributes, Access::kWrite>(request, inode, changes);
+      Dispatch<&InodeHandler::ChangeAttributes, Access::kWrite>(request, inode, changes,
+                                                                has_explicit_time);
     }
   };
   operations.write = [](fuse_req_t request, fuse_ino_t inode, const char* data, size_t size,

@@ -68,16 +68,18 @@ void RequestContext::RecordAttributeReply(InodeNumber number, pid_t thread_id) {
 }
 
 Task<Errno> RequestContext::StartWriting(Callback<> on_promoted) {
-  co_return co_await size_notifier.FinishUpdates(write_drainer, [&](ClosedInodes closed_inodes) {
+  const auto start_writing = [&](ClosedInodes closed_inodes, FormerOwners former_owners) {
     writer = mount.GetWriter();
     unconfirmed_inodes_ = std::move(closed_inodes);
+    former_owners_ = std::move(former_owners);
     // The kernel itself makes all later moves.
     std::erase_if(known_directories_, [this](const auto& entry) {
       const Inode* inode = GetMetadata().FindInode(entry.first);
       return inode == nullptr || inode->parent == entry.second.parent;
     });
     on_promoted();
-  });
+  };
+  co_return co_await size_notifier.FinishUpdates(write_drainer, start_writing);
 }
 
 }  // namespace cleat::cleatfs

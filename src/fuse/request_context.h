@@ -78,6 +78,13 @@ class RequestContext {
     return HasUnconfirmedAttributes(number) &&
            unconfirmed_inodes_.at(number).may_have_stale_access_state;
   }
+  // A call that the kernel has admitted for such a user can arrive after any reply that has the
+  // present owner, except that to another change of attributes, which holds the inode's lock.
+  bool IsFormerOwner(InodeNumber number, uid_t uid) const {
+    const auto owners = former_owners_.find(number);
+    return owners != former_owners_.end() && owners->second.contains(uid);
+  }
+  void DropFormerOwners(InodeNumber number) { former_owners_.erase(number); }
   void RecordAttributeReply(InodeNumber number, pid_t thread_id);
 
   Executor& executor;
@@ -101,6 +108,7 @@ class RequestContext {
 
   std::unordered_map<InodeNumber, KnownDirectory> known_directories_;
   ClosedInodes unconfirmed_inodes_;
+  FormerOwners former_owners_;
 };
 
 }  // namespace cleat::cleatfs

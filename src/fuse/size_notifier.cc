@@ -90,6 +90,7 @@ void SizeNotifier::RecordAttributeReply(InodeNumber number, pid_t thread_id) {
   };
   if (const auto known = known_inodes_.find(number); known != known_inodes_.end()) {
     add_reply(known->second);
+    known->second.owners.insert(mount_.GetMetadata().GetInode(number).attributes.uid);
     std::map<pid_t, Reply>& replies = known->second.last_replies;
     if (!replies.contains(thread_id) &&
         replies.size() >= (NeedsReload(number) ? kMaxReplyCount : 1)) {
@@ -419,7 +420,7 @@ Task<SizeNotifier::ReloadPermits> SizeNotifier::AcquireReloadPermits(InodeNumber
 Task<> SizeNotifier::WaitForUpdates() { co_await AcquireReloadPermits(/*number=*/0); }
 
 Task<Errno> SizeNotifier::FinishUpdates(WriteDrainer& drainer,
-                                        Callback<void(ClosedInodes)> on_finished) {
+                                        Callback<void(ClosedInodes, FormerOwners)> on_finished) {
   const auto needs_update = [this](const auto& entry) {
     return NeedsReload(entry.first) || NeedsRaise(entry.first);
   };
@@ -440,7 +441,12 @@ Task<Errno> SizeNotifier::FinishUpdates(WriteDrainer& drainer,
   }
   std::vector<std::filesystem::path> stale_paths = ListStalePaths();
   ClosedInodes closed_inodes;
-  for (const auto& [number, known] : known_inodes_) {
+  FormerOwners former_owners;
+  for (auto& [number, known] : known_inodes_) {
+    if (const Inode* inode = mount_.GetMetadata().FindInode(number)) {
+      known.owners.erase(inode->attributes.uid);
+      if (!known.owners.empty()) former_owners[number] = std::move(known.owners);
+    }
     if (handle_counts_.contains(number)) continue;
     // That of a symbolic link is not tracked, and a caller may not have applied its reply yet.
     closed_inodes[number].may_have_stale_access_state = HasStaleAccessState(number) ||
@@ -451,7 +457,7 @@ Task<Errno> SizeNotifier::FinishUpdates(WriteDrainer& drainer,
   handle_counts_.clear();
   writable_inodes_.clear();
   barriers_.clear();
-  on_finished(std::move(closed_inodes));
+  on_finished(std::move(closed_inodes), std::move(former_owners));
   // A lost name keeps its inode from being deleted, or its directory from being moved. fchmod(2)
   // checks the kernel's copy of the owner without a request.
   const Task<> lookups = LookUpPaths(thread_, std::move(stale_paths));

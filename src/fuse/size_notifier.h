@@ -17,6 +17,8 @@ struct ClosedInode {
   bool may_have_stale_access_state = false;  // Its mode, its owner or its parent.
 };
 using ClosedInodes = std::map<InodeNumber, ClosedInode>;
+// The users other than the present owner that a reader's kernel has had as an inode's owner.
+using FormerOwners = std::map<InodeNumber, std::set<uid_t>>;
 
 // Maintains the kernel's sizes of a reader's open files, which SEEK_END returns and at which some
 // reads end, and its copies of what a path walk uses. A reply does not suffice, because the kernel
@@ -71,9 +73,10 @@ class SizeNotifier {
   Task<> WaitForUpdates();
   // For a promotion, while the metadata does not change. Makes the sizes of all open files exact,
   // drains the writes that may have used others, and ends all tracking. `on_finished` then gets the
-  // other inodes that the kernel has.
+  // other inodes that the kernel has, and the former owners of all.
   // After that, makes the kernel drop its outdated names and permissions.
-  Task<Errno> FinishUpdates(WriteDrainer& drainer, Callback<void(ClosedInodes)> on_finished);
+  Task<Errno> FinishUpdates(WriteDrainer& drainer,
+                            Callback<void(ClosedInodes, FormerOwners)> on_finished);
 
  private:
   // Mode, user ID, group ID, and a directory's parent.
@@ -107,6 +110,7 @@ class SizeNotifier {
     std::set<std::pair<InodeNumber, std::string>> entries;  // Each directory and name.
     // The parents in which a hidden thread has looked the directory up, and may yet move it back.
     std::set<InodeNumber> hidden_lookup_parents;
+    std::set<uid_t> owners;  // Of all replies.
     bool was_reloaded = false;
     bool was_reloaded_through_caller = false;   // Since the last refused change.
     bool has_access_state_from_caller = false;  // Likewise.
