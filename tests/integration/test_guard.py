@@ -11,15 +11,17 @@ from harness.guest import KERNEL_METAPACKAGES, run_in_guest
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="virtiofsd needs root")
 
 
+# The NFS test is slow, so it has a guest and a timeout of its own.
+@pytest.mark.parametrize("selection", ["not nfs_client", "nfs_client"], ids=["hooks", "nfs"])
 @pytest.mark.parametrize("kernel_version", KERNEL_METAPACKAGES)
-def test_guard_on_mounts(start_cluster, kernel_version):
+def test_guard_on_mounts(start_cluster, kernel_version, selection):
     cluster = start_cluster("--plaintext", "--controllers", 1)  # Emulated encryption is slow.
     volume = cluster.create_volume("files")
     cluster.run("mkfs", volume)
     status, _ = run_in_guest(
         f"CLEAT_CLUSTER_DIRECTORY={cluster.directory}", f"CLEAT_VOLUME={volume}",
         "PYTEST_DISABLE_PLUGIN_AUTOLOAD=1", sys.executable, "-m", "pytest", "--color=no", "-v",
-        "-p", "no:cacheprovider", "tests/integration/guest/test_guard_hooks.py",
+        "-p", "no:cacheprovider", "tests/integration/guest/test_guard_hooks.py", "-k", selection,
         kernel_version=kernel_version, shared_directories=[cluster.directory])
     assert status == 0
 
