@@ -25,8 +25,9 @@ std::optional<std::array<uint64_t, 4>> ReadAttributes(int descriptor, int sync_f
   return {{values.stx_size, values.stx_mode, values.stx_uid, values.stx_gid}};
 }
 
-bool ReloadAttributes(const char* path) {
-  const int descriptor = open(path, O_PATH);
+int GetLookupExitStatus() { return errno == ESTALE ? kStaleLookupExitStatus : 1; }
+
+bool ReloadAttributes(int descriptor) {
   for (int attempt = 0; attempt < kMaxReloadAttempts; ++attempt) {
     const auto reply = ReadAttributes(descriptor, AT_STATX_FORCE_SYNC);
     if (!reply) break;
@@ -53,12 +54,19 @@ Task<> LookUpReloadDirectory(IoThread& thread, const std::filesystem::path& moun
   return LookUpPaths(thread, {BuildDirectoryPath(mount_point)});
 }
 
+Result<ChildProcess> StartLookup(IoThread& thread, const std::filesystem::path& path) {
+  return ForkChildProcess(
+      thread, [&path] { return open(path.c_str(), O_PATH) < 0 ? GetLookupExitStatus() : 0; });
+}
+
 Result<ChildProcess> StartReload(IoThread& thread,
                                  const std::vector<std::filesystem::path>& earlier_paths,
                                  const std::filesystem::path& path) {
   return ForkChildProcess(thread, [&] {
     StatPaths(earlier_paths);
-    return ReloadAttributes(path.c_str()) ? 0 : 1;
+    const int descriptor = open(path.c_str(), O_PATH);
+    if (descriptor < 0) return GetLookupExitStatus();
+    return ReloadAttributes(descriptor) ? 0 : 1;
   });
 }
 

@@ -16,6 +16,9 @@ namespace cleat::cleatfs {
 inline constexpr InodeNumber kReloadDirectory = (uint64_t{1} << 63) + 1;
 inline constexpr size_t kReloadDirectoryNameBytes = kMaxNameBytes + 3;
 inline constexpr size_t kReloadNameBytes = kMaxNameBytes + 1;
+// Of a child whose lookup has failed with ESTALE. The kernel then has not moved a directory, as
+// when another call holds the lock of its earlier parent. No request shows that.
+inline constexpr int kStaleLookupExitStatus = 2;
 
 // The path under which a reload finds any inode but a directory.
 std::filesystem::path BuildFileReloadPath(const std::filesystem::path& mount_point);
@@ -23,6 +26,8 @@ std::filesystem::path BuildFileReloadPath(const std::filesystem::path& mount_poi
 Task<> LookUpPaths(IoThread& thread, std::vector<std::filesystem::path> paths);
 // Loop thread only. Makes the kernel cache kReloadDirectory, whose lookup needs the root's lock.
 Task<> LookUpReloadDirectory(IoThread& thread, const std::filesystem::path& mount_point);
+// Loop thread only. The child looks `path` up, and does not ask for its attributes.
+Result<ChildProcess> StartLookup(IoThread& thread, const std::filesystem::path& path);
 // Loop thread only. The child looks up `earlier_paths`, and then asks for the attributes of `path`
 // at least twice. It exits with 0 if the kernel's copy then equals the last reply.
 Result<ChildProcess> StartReload(IoThread& thread,

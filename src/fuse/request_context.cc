@@ -24,7 +24,12 @@ Task<Errno> RequestContext::RefreshInode(fuse_req_t request, InodeNumber number)
   if (inode == nullptr) co_return ESTALE;
   // The kernel resolves ".." by itself, after it has asked for the directory's attributes.
   const auto known = known_directories_.find(number);
-  co_return known != known_directories_.end() && known->second.parent != inode->parent ? ESTALE : 0;
+  if (known == known_directories_.end()) co_return 0;
+  if (known->second.parent != inode->parent) co_return ESTALE;
+  if (writer == nullptr) co_return 0;  // SizeNotifier::PrepareAttributeReply checks the move.
+  if (co_await size_notifier.IsMoveBlocked(number)) co_return ESTALE;
+  known_directories_.erase(number);
+  co_return 0;
 }
 
 Task<Errno> RequestContext::FinishChange(InodeNumber number, Task<Errno> change) const {
@@ -42,12 +47,12 @@ Task<Errno> RequestContext::SyncInode(InodeNumber number, bool includes_times) c
 void RequestContext::RecordLookup(const EntryName& entry, InodeNumber number, pid_t thread_id) {
   mount.AddReference(number);
   if (writer != nullptr) {
-    known_directories_.erase(number);
     unconfirmed_inodes_.erase(number);
-    return;
+    if (!known_directories_.contains(number)) return;
+  } else {
+    size_notifier.RecordLookup(entry.directory, entry.name, number, thread_id);
+    if (!GetMetadata().GetInode(number).IsDirectory()) return;
   }
-  size_notifier.RecordLookup(entry.directory, entry.name, number, thread_id);
-  if (!GetMetadata().GetInode(number).IsDirectory()) return;
   KnownDirectory& known = known_directories_[number];
   known.parent = entry.directory;
   ++known.lookup_count;
@@ -59,6 +64,13 @@ void RequestContext::RecordForget(InodeNumber number, uint64_t count) {
     if (known->second.lookup_count == 0) known_directories_.erase(known);
   }
   size_notifier.RecordForget(number, count);
+  if (const auto orphan = orphan_lookup_counts_.find(number);
+      orphan != orphan_lookup_counts_.end()) {
+    const uint64_t dropped_count = std::min(count, orphan->second);
+    count -= dropped_count;
+    orphan->second -= dropped_count;
+    if (orphan->second == 0) orphan_lookup_counts_.erase(orphan);
+  }
   mount.DropReferences(number, count);
 }
 
@@ -68,15 +80,19 @@ void RequestContext::RecordAttributeReply(InodeNumber number, pid_t thread_id) {
 }
 
 Task<Errno> RequestContext::StartWriting(Callback<> on_promoted) {
-  const auto start_writing = [&](ClosedInodes closed_inodes, FormerOwners former_owners) {
+  const auto start_writing = [&](InheritedInodes inherited) {
     writer = mount.GetWriter();
-    unconfirmed_inodes_ = std::move(closed_inodes);
-    former_owners_ = std::move(former_owners);
+    unconfirmed_inodes_ = std::move(inherited.closed_inodes);
+    former_owners_ = std::move(inherited.former_owners);
     // The kernel itself makes all later moves.
     std::erase_if(known_directories_, [this](const auto& entry) {
-      const Inode* inode = GetMetadata().FindInode(entry.first);
-      return inode == nullptr || inode->parent == entry.second.parent;
+      const auto closed = unconfirmed_inodes_.find(entry.first);
+      return closed == unconfirmed_inodes_.end() || !closed->second.may_have_earlier_parent;
     });
+    // The kernel may cache such a file's name where no path leads, as in a removed directory. So
+    // only its open files keep it, as on a reader.
+    orphan_lookup_counts_ = std::move(inherited.orphan_lookup_counts);
+    for (const auto& [number, count] : orphan_lookup_counts_) mount.DropReferences(number, count);
     on_promoted();
   };
   co_return co_await size_notifier.FinishUpdates(write_drainer, start_writing);

@@ -51,7 +51,7 @@ class RequestContext {
     return CancelIfKilled(request, mount.ConfirmMetadata());
   }
   // As Refresh, and fails with ESTALE if the inode has been deleted, or is a directory that has
-  // moved since its last lookup.
+  // moved since its last effective lookup.
   Task<Errno> RefreshInode(fuse_req_t request, InodeNumber number);
   // Returns the result of `change`, once it is durable. An unmount may reach the mount only after
   // its successor has fenced it, so only writes to an open file are ever unsynced.
@@ -100,7 +100,8 @@ class RequestContext {
   // The kernel reports only the first signal of a request.
   static constexpr Duration kKillCheckInterval = 100ms;
 
-  // A directory that a reader's kernel has looked up.
+  // A directory that a reader's kernel has looked up. After a promotion, only one that the kernel
+  // may have yet to move.
   struct KnownDirectory {
     InodeNumber parent = 0;  // As of the last lookup.
     uint64_t lookup_count = 0;
@@ -109,6 +110,8 @@ class RequestContext {
   std::unordered_map<InodeNumber, KnownDirectory> known_directories_;
   ClosedInodes unconfirmed_inodes_;
   FormerOwners former_owners_;
+  // The lookups of inherited orphans, which are no references.
+  std::map<InodeNumber, uint64_t> orphan_lookup_counts_;
 };
 
 }  // namespace cleat::cleatfs

@@ -243,19 +243,13 @@ Task<bool> SizeNotifier::RunReload(InodeNumber number, const std::filesystem::pa
   reload_ = {.number = number,
              .process_id = child->process_id,
              .result = {.access_state = GetAccessState(number)}};
-  const Task<> deadlock = WaitForDeadlock(child->process_id);
-  const Instant deadline = clock_.Now() + kReloadTimeout;
-  bool has_exited = false;
-  while (!has_exited && deadlock.IsRunning() && clock_.Now() < deadline) {
-    has_exited = co_await WaitWithTimeout(clock_, child->exit, kLockPollInterval);
-  }
+  const std::optional<int> exit_status = co_await WaitForChild(*std::move(child));
   const Reload reload = std::exchange(reload_, {});
   reload_finished_.NotifyAll();
-  if (!has_exited) {
-    abandoned_children_.Add(KillChildProcess(*std::move(child)));
-    co_return false;
+  if (const auto known = known_inodes_.find(number); known != known_inodes_.end()) {
+    known->second.was_lookup_blocked = exit_status == kStaleLookupExitStatus;
   }
-  if (co_await child->exit != 0 || reload.reply_count < 2) co_return false;
+  if (exit_status != 0 || reload.reply_count < 2) co_return false;
   if (const auto known = known_inodes_.find(number); known != known_inodes_.end()) {
     known->second.max_size_bytes = reload.result.max_size_bytes;
     known->second.access_state = reload.result.access_state;
@@ -266,6 +260,30 @@ Task<bool> SizeNotifier::RunReload(InodeNumber number, const std::filesystem::pa
                   [&](InodeNumber parent) { return !reload.result.names.contains(parent); });
   }
   co_return true;
+}
+
+// If the child cannot reach the mount point, the caller's own lookup must suffice.
+Task<bool> SizeNotifier::IsMoveBlocked(InodeNumber number) {
+  // An ancestor may be renamed meanwhile.
+  for (std::filesystem::path tried_path; FindSize(number);) {
+    const std::filesystem::path path = BuildReloadPath(number).parent_path();
+    if (std::exchange(tried_path, path) == path) co_return false;
+    if (notifier_.IsStopped()) break;
+    Result<ChildProcess> child = StartLookup(thread_, path);
+    if (!child.ok() || co_await WaitForChild(*std::move(child)) == kStaleLookupExitStatus) break;
+  }
+  co_return true;
+}
+
+Task<std::optional<int>> SizeNotifier::WaitForChild(ChildProcess child) {
+  const Task<> deadlock = WaitForDeadlock(child.process_id);
+  const Instant deadline = clock_.Now() + kReloadTimeout;
+  while (deadlock.IsRunning() && clock_.Now() < deadline) {
+    if (co_await WaitWithTimeout(clock_, child.exit, kLockPollInterval))
+      co_return co_await child.exit;
+  }
+  abandoned_children_.Add(KillChildProcess(std::move(child)));
+  co_return kStaleLookupExitStatus;
 }
 
 // A refused change of a name locks directories, and then asks for attributes that need the reload.
@@ -315,7 +333,7 @@ Task<Errno> SizeNotifier::ReloadThroughCaller(InodeNumber number, pid_t thread_i
   const InodeNumber parent = mount_.GetMetadata().FindInode(number)->parent;
   const auto is_earlier_name = [parent](const auto& entry) { return entry.first != parent; };
   // Only a lookup moves a directory, so the previous reply must then be to one.
-  const bool has_moved = std::ranges::any_of(known.names, is_earlier_name);
+  const bool has_moved = HasEarlierName(number);
   if (has_conflict || previous.empty() || previous.mapped().precedes_notification ||
       (has_moved && previous.mapped().access_state != current.access_state)) {
     if (!has_moved) known.last_replies[thread_id] = current;
@@ -336,8 +354,16 @@ Task<Errno> SizeNotifier::ReloadThroughCaller(InodeNumber number, pid_t thread_i
 
 // No timeout shows that a hidden thread has applied its reply.
 bool SizeNotifier::CanReloadThroughCaller(InodeNumber number, pid_t thread_id, bool uses_size) {
+  // What has kept the child from moving a directory may have kept the caller too.
+  if (known_inodes_.at(number).was_lookup_blocked && HasEarlierName(number)) return false;
   return !IsThreadHidden(thread_id) && !HasPendingMove(number) &&
          (uses_size || !MayBeResized(number));
+}
+
+bool SizeNotifier::HasEarlierName(InodeNumber number) const {
+  const Inode* inode = mount_.GetMetadata().FindInode(number);
+  const std::map<InodeNumber, std::string>& names = known_inodes_.at(number).names;
+  return inode != nullptr && names.size() > names.count(inode->parent);
 }
 
 bool SizeNotifier::MayBeResized(InodeNumber number) const {
@@ -352,8 +378,7 @@ bool SizeNotifier::HasPendingMove(InodeNumber number) {
   const KnownInode& known = known_inodes_[number];
   const InodeNumber parent = mount_.GetMetadata().FindInode(number)->parent;
   if (known.hidden_lookup_parents.size() > known.hidden_lookup_parents.count(parent)) return true;
-  return known.names.size() > known.names.count(parent) &&
-         std::ranges::any_of(known.last_replies, [&](const auto& entry) {
+  return HasEarlierName(number) && std::ranges::any_of(known.last_replies, [&](const auto& entry) {
            return entry.second.access_state != GetAccessState(number) &&
                   entry.second.send_time + kReplyUseTimeout > clock_.Now();
          });
@@ -420,7 +445,7 @@ Task<SizeNotifier::ReloadPermits> SizeNotifier::AcquireReloadPermits(InodeNumber
 Task<> SizeNotifier::WaitForUpdates() { co_await AcquireReloadPermits(/*number=*/0); }
 
 Task<Errno> SizeNotifier::FinishUpdates(WriteDrainer& drainer,
-                                        Callback<void(ClosedInodes, FormerOwners)> on_finished) {
+                                        Callback<void(InheritedInodes)> on_finished) {
   const auto needs_update = [this](const auto& entry) {
     return NeedsReload(entry.first) || NeedsRaise(entry.first);
   };
@@ -440,24 +465,28 @@ Task<Errno> SizeNotifier::FinishUpdates(WriteDrainer& drainer,
     if (std::ranges::none_of(handle_counts_, needs_update) && ListInodesToDrain().empty()) break;
   }
   std::vector<std::filesystem::path> stale_paths = ListStalePaths();
-  ClosedInodes closed_inodes;
-  FormerOwners former_owners;
+  InheritedInodes inherited;
   for (auto& [number, known] : known_inodes_) {
     if (const Inode* inode = mount_.GetMetadata().FindInode(number)) {
       known.owners.erase(inode->attributes.uid);
-      if (!known.owners.empty()) former_owners[number] = std::move(known.owners);
+      if (!known.owners.empty()) inherited.former_owners[number] = std::move(known.owners);
+      if (inode->IsRegularFile() && mount_.GetMetadata().IsOrphan(number)) {
+        inherited.orphan_lookup_counts[number] = known.lookup_count;
+      }
     }
     if (handle_counts_.contains(number)) continue;
     // That of a symbolic link is not tracked, and a caller may not have applied its reply yet.
-    closed_inodes[number].may_have_stale_access_state = HasStaleAccessState(number) ||
-                                                        known.access_state == AccessState() ||
-                                                        known.has_access_state_from_caller;
+    inherited.closed_inodes[number] = {
+        .may_have_stale_access_state = HasStaleAccessState(number) ||
+                                       known.access_state == AccessState() ||
+                                       known.has_access_state_from_caller,
+        .may_have_earlier_parent = HasEarlierName(number)};
   }
   known_inodes_.clear();
   handle_counts_.clear();
   writable_inodes_.clear();
   barriers_.clear();
-  on_finished(std::move(closed_inodes), std::move(former_owners));
+  on_finished(std::move(inherited));
   // A lost name keeps its inode from being deleted, or its directory from being moved. fchmod(2)
   // checks the kernel's copy of the owner without a request.
   const Task<> lookups = LookUpPaths(thread_, std::move(stale_paths));

@@ -15,10 +15,18 @@ namespace cleat::cleatfs {
 // One that the kernel has at a promotion, without an open file. Its size there may be outdated.
 struct ClosedInode {
   bool may_have_stale_access_state = false;  // Its mode, its owner or its parent.
+  bool may_have_earlier_parent = false;
 };
 using ClosedInodes = std::map<InodeNumber, ClosedInode>;
 // The users other than the present owner that a reader's kernel has had as an inode's owner.
 using FormerOwners = std::map<InodeNumber, std::set<uid_t>>;
+
+// What the kernel has at a promotion.
+struct InheritedInodes {
+  ClosedInodes closed_inodes;
+  FormerOwners former_owners;
+  std::map<InodeNumber, uint64_t> orphan_lookup_counts;  // Of the regular files without a name.
+};
 
 // Maintains the kernel's sizes of a reader's open files, which SEEK_END returns and at which some
 // reads end, and its copies of what a path walk uses. A reply does not suffice, because the kernel
@@ -72,11 +80,12 @@ class SizeNotifier {
   // Waits for the reloads in progress, which need replies.
   Task<> WaitForUpdates();
   // For a promotion, while the metadata does not change. Makes the sizes of all open files exact,
-  // drains the writes that may have used others, and ends all tracking. `on_finished` then gets the
-  // other inodes that the kernel has, and the former owners of all.
-  // After that, makes the kernel drop its outdated names and permissions.
-  Task<Errno> FinishUpdates(WriteDrainer& drainer,
-                            Callback<void(ClosedInodes, FormerOwners)> on_finished);
+  // drains the writes that may have used others, and ends all tracking. It then calls
+  // `on_finished`. After that, makes the kernel drop its outdated names and permissions.
+  Task<Errno> FinishUpdates(WriteDrainer& drainer, Callback<void(InheritedInodes)> on_finished);
+  // For a directory that the previous writer has moved, after a reply to a lookup of its new name.
+  // Has a child process repeat that, and returns whether the kernel may still have another parent.
+  Task<bool> IsMoveBlocked(InodeNumber number);
 
  private:
   // Mode, user ID, group ID, and a directory's parent.
@@ -110,7 +119,8 @@ class SizeNotifier {
     std::set<std::pair<InodeNumber, std::string>> entries;  // Each directory and name.
     // The parents in which a hidden thread has looked the directory up, and may yet move it back.
     std::set<InodeNumber> hidden_lookup_parents;
-    std::set<uid_t> owners;  // Of all replies.
+    std::set<uid_t> owners;           // Of all replies.
+    bool was_lookup_blocked = false;  // Of the last child.
     bool was_reloaded = false;
     bool was_reloaded_through_caller = false;   // Since the last refused change.
     bool has_access_state_from_caller = false;  // Likewise.
@@ -146,6 +156,8 @@ class SizeNotifier {
   AccessState GetAccessState(InodeNumber number) const;
   std::filesystem::path BuildReloadPath(InodeNumber number) const;
   Task<bool> RunReload(InodeNumber number, const std::filesystem::path& path);
+  // Returns the exit status, which is kStaleLookupExitStatus if the child has to be killed.
+  Task<std::optional<int>> WaitForChild(ChildProcess child);
   Task<> WaitForDeadlock(pid_t process_id);
   Task<> WaitForReload(InodeNumber number);
   // Needs no mount point, but that the thread is in a read of the file, and ptrace access to it.
@@ -153,8 +165,10 @@ class SizeNotifier {
   // Succeeds if the kernel will apply the next reply to this thread, or an equal one. Otherwise
   // fails with ESTALE, and prepares for a retry, which the kernel itself makes for a path.
   Task<Errno> ReloadThroughCaller(InodeNumber number, pid_t thread_id, bool uses_size);
-  // These two require a known inode.
+  // These three require a known inode.
   bool CanReloadThroughCaller(InodeNumber number, pid_t thread_id, bool uses_size);
+  // Whether a directory has been looked up in another parent than its present one.
+  bool HasEarlierName(InodeNumber number) const;
   // Whether a truncation may have started, or may start without a further request.
   bool MayBeResized(InodeNumber number) const;
   // Whether a lookup in an earlier parent may still move the directory back.
