@@ -411,13 +411,33 @@ def test_syncfs_waits_for_changes(cluster: Cluster, launcher: tuple[Argument, ..
         assert (mount.path / "file").read_bytes() == b"new" and (mount.path / "directory").is_dir()
 
 
-def test_ignore_syncfs_writes_behind(cluster: Cluster) -> None:
-    cluster.run("mkfs", cluster.create_volume("data"))
-    with concurrent.futures.ThreadPoolExecutor() as executor, \
+def test_ignore_syncfs_writes_behind(start_cluster) -> None:
+    """A write to an unavailable chunk returns. The first chunk, which renews the lease, keeps its
+    replicas. A write that meets an expired lease waits, so each attempt has its own file."""
+    chunk_count, attempt_count = 6, 20
+    cluster = start_cluster("--chunkservers", 6)
+    cluster.run("mkfs", cluster.create_volume("data", f"{10 * chunk_count}GiB"))
+    with concurrent.futures.ThreadPoolExecutor(attempt_count) as executor, \
             mount_volume(cluster.config, "data", "--ignore-syncfs",
                          launcher=WITHOUT_DEVICE) as mount:
-        descriptor = os.open(mount.path / "file", os.O_WRONLY | os.O_CREAT)
-        cluster.kill_all_nodes()
-        assert executor.submit(os.write, descriptor, b"data").result(COMMAND_TIMEOUT_S) == 4
+        paths = [mount.path / str(index) for index in range(attempt_count * chunk_count)]
+        for path in paths:
+            path.write_bytes(b"old!")
+        replicas = [set(chunk["replicas"]) for chunk in cluster.list_chunks("data")]
+        chunk_index = next(index for index, names in enumerate(replicas)
+                           if len(names - replicas[0]) >= 2)
+        # As SpaceAllocator::ChoosePreferredOffset.
+        descriptors = [os.open(path, os.O_WRONLY) for path in paths
+                       if path.stat().st_ino % chunk_count == chunk_index]
+        for name in sorted(replicas[chunk_index] - replicas[0])[:2]:
+            cluster.kill_node(name)
+        writes = []
+        for descriptor in descriptors:
+            os.fstat(descriptor)  # Renews the lease.
+            writes.append(executor.submit(os.write, descriptor, b"data"))
+            if concurrent.futures.wait(writes, 5, concurrent.futures.FIRST_COMPLETED).done:
+                break
+        assert next(concurrent.futures.as_completed(writes, COMMAND_TIMEOUT_S)).result() == 4
         mount.kill()
-        assert get_errno(os.close, descriptor) in (errno.ENOTCONN, errno.ECONNABORTED)
+        for descriptor in descriptors:
+            assert get_errno(os.close, descriptor) in (errno.ENOTCONN, errno.ECONNABORTED)
