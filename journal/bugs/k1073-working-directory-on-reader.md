@@ -4,7 +4,7 @@
 
 **Symptom.** The writer renamed a reader's working directory, and created another with its name. `getcwd` returned that name.
 
-**Cause.** `getcwd` joins the names in the kernel's cache. It sends no request, and passes no security hook.
+**Cause.** `getcwd` joins the names in the kernel's cache. It sends no request, and passes no security hook. In `fs/d_path.c` of Linux 6.1, it calls no operation of the file system, and reads only whether the directory's entry is still hashed, and the names above it.
 
 **Why it stays.** In these two histories, the reader's host sees the same until the call has returned: the writer renames the directory just before `getcwd`, or it does not. The writer never waits for a reader.
 

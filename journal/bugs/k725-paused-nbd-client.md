@@ -56,7 +56,7 @@ An independent check (model-run) showed that the argument below does not hold fo
 ## Left
 
 The server receives the same bytes, from the same peer, with the same credential or none, and at the same times, in both histories of each row. The second of each is ordinary use.
-A generation number in the export's name would tell them apart, but only for clients that are changed to give one. That new interface was not built.
+A recording proxy in front of `cleat nbd` confirmed that for the bytes: with libnbd clients, each connection's were equal in both histories of all four rows.
 
 | Must be refused | Must succeed |
 | --- | --- |
@@ -66,3 +66,28 @@ A generation number in the export's name would tell them apart, but only for cli
 | Behind one proxy: A and the standby B connect. A writes and is paused. B writes. A resumes | One client opens two connections, and writes through the first, the second, and later the first |
 
 `test_resumed_nbd_client_takes_over` shows the first two, and the variant `shared-proxy` the third, as expected failures. Only a new writer of the volume, such as a second `cleat nbd`, fences in all cases.
+
+### Failed attempt: a generation in the export's name
+
+A prototype of the server gave each connection a generation, in the canonical name of `NBD_INFO_NAME`, such as `db.1`. A client that came back with it would have kept its position in the order.
+It was tried with QEMU 7.2, and with fio 3.33 and `nbdcopy` on libnbd 1.14, and not kept.
+
+| The generation is | Result |
+| --- | --- |
+| Optional | No client gave one. After its connection was cut, QEMU asked for `db` again. So did each of the four connections of fio with two jobs. The server learns nothing |
+| Required | QEMU, fio and `nbdcopy` all fail to connect |
+| Chosen by the operator, for each client | Not built. It protects only those who opt in, and a second `cleat nbd` already does that |
+
+### Why no server can fix it
+
+This was checked against `doc/proto.md` of the NBD project, at commit d4204109.
+
+- No client flag, option or request field identifies a client, or says when a request was issued. The export's name is the only free text that a server could use, and nothing makes a client return the canonical one. The document does not mention reconnection.
+- With `NBD_FLAG_CAN_MULTI_CONN`, one client may spread its commands over several connections, and nothing says which belong together. Without it, a client only "SHOULD NOT" do so, and the first two rows have no such client.
+- In the transmission phase, a server sends only replies, so it cannot ask whether a client's program runs. It may end a connection only for a violation of the protocol, or to shut down.
+- A server may process commands in any order, except for what a flush or the FUA flag requires. So NBD itself permits a write that has no reply yet to take effect after another client's.
+
+A server therefore answers both histories of a row alike: it either accepts the overwrite, or refuses ordinary use.
+
+On its own host, it could also look for a stopped process in `/proc`. That was not built. It would pass the tests, which use `SIGSTOP`, but miss a client that waits for a page or a lock, or whose guest is paused.
+Nor would it show whether a write was issued before that pause or after it.
