@@ -410,14 +410,22 @@ SizeNotifier::AccessState SizeNotifier::GetAccessState(InodeNumber number) const
 }
 
 // The kernel would move a directory to any other name by which it is looked up.
-std::filesystem::path SizeNotifier::BuildReloadPath(InodeNumber number) const {
+std::filesystem::path SizeNotifier::BuildReloadPath(InodeNumber number, NameCache* names) const {
   const Metadata& metadata = mount_.GetMetadata();
   if (!metadata.FindInode(number)->IsDirectory()) return BuildFileReloadPath(directory_);
   std::filesystem::path path = ".";
   while (number != kRootInode && !metadata.IsOrphan(number)) {
     const InodeNumber child = std::exchange(number, metadata.FindInode(number)->parent);
-    const auto is_child = [child](const auto& entry) { return entry.second == child; };
-    path = std::ranges::find_if(metadata.FindInode(number)->entries, is_child)->first / path;
+    const auto& entries = metadata.FindInode(number)->entries;
+    if (names == nullptr) {
+      const auto is_child = [child](const auto& entry) { return entry.second == child; };
+      path = std::ranges::find_if(entries, is_child)->first / path;
+      continue;
+    }
+    if (!names->contains(child)) {
+      for (const auto& [name, entry_number] : entries) names->emplace(entry_number, name);
+    }
+    path = names->at(child) / path;
   }
   return directory_ / path;
 }
@@ -497,12 +505,13 @@ Task<Errno> SizeNotifier::FinishUpdates(WriteDrainer& drainer,
 std::vector<std::filesystem::path> SizeNotifier::ListStalePaths() const {
   std::vector<std::filesystem::path> paths = {BuildFileReloadPath(directory_)};
   std::set<InodeNumber> stale_inodes;
+  NameCache names;
   for (const auto& [number, known] : known_inodes_) {
     if (HasStaleAccessState(number)) stale_inodes.insert(number);
     for (const auto& [parent, name] : known.entries) {
       const Inode* directory = mount_.GetMetadata().FindInode(parent);
       if (directory != nullptr && directory->FindEntry(name) != number) {
-        paths.push_back(BuildReloadPath(parent) / name);
+        paths.push_back(BuildReloadPath(parent, &names) / name);
       }
     }
   }
@@ -510,7 +519,7 @@ std::vector<std::filesystem::path> SizeNotifier::ListStalePaths() const {
   for (const auto& [parent, directory] : mount_.GetMetadata().GetInodes()) {
     if (stale_inodes.empty()) break;
     for (const auto& [name, number] : directory.entries) {
-      if (stale_inodes.erase(number) > 0) paths.push_back(BuildReloadPath(parent) / name);
+      if (stale_inodes.erase(number) > 0) paths.push_back(BuildReloadPath(parent, &names) / name);
     }
   }
   return paths;

@@ -91,6 +91,7 @@ class SizeNotifier {
   // Mode, user ID, group ID, and a directory's parent.
   using AccessState = std::array<uint64_t, 4>;
 
+  using NameCache = std::unordered_map<InodeNumber, std::string_view>;
   using ReloadPermits = std::pair<Semaphore::Permit, Semaphore::Permit>;
 
   struct SizeVersion {
@@ -154,7 +155,8 @@ class SizeNotifier {
   Task<ReloadPermits> AcquireReloadPermits(InodeNumber number);
   // These require that the inode exists.
   AccessState GetAccessState(InodeNumber number) const;
-  std::filesystem::path BuildReloadPath(InodeNumber number) const;
+  // Calls that share `names` search each directory once. The metadata must not change meanwhile.
+  std::filesystem::path BuildReloadPath(InodeNumber number, NameCache* names = nullptr) const;
   Task<bool> RunReload(InodeNumber number, const std::filesystem::path& path);
   // Returns the exit status, which is kStaleLookupExitStatus if the child has to be killed.
   Task<std::optional<int>> WaitForChild(ChildProcess child);
