@@ -9,3 +9,5 @@
 **Fix.** That pass indexes each ancestor's entries once. The finder's reproduction then took 0.5 s, in one run.
 
 **Cost.** That index, for the duration of the pass.
+
+**Test.** `test_promotion_searches_wide_directory_for_each_deleted_file` bounds the promotion's user CPU time at 2 s. It took 3.7 s without the fix, and 0.2 s with it.
