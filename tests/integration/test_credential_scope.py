@@ -157,6 +157,22 @@ def test_replacement_directory_rotates_its_bundles(directory):
             "credentials", "rotate", "--dir", own, own / bundle)
 
 
+def test_replacement_directory_keeps_a_controllers_etcd_credential(directory):
+    """K1367."""
+    lost, own = directory / "lost", directory / "own"
+    get_report(*CREATE, "--dir", lost, "--controllers", "127.0.0.1:7000")
+    get_report(*CREATE, "--dir", own, "--controllers", "127.0.0.1:7000", "--authority",
+               lost / "authority.pem", "--authority-key", lost / "authority.key")
+    shutil.copy(lost / "directory-id", own)
+    bundle = lost / "controller-1"
+    files = {path: path.read_bytes() for path in bundle.iterdir()}
+    assert "etcd would refuse" in get_error("credentials", "rotate", "--dir", own, bundle)
+    assert {path: path.read_bytes() for path in bundle.iterdir()} == files
+    for path in (own / "controller-1").glob("etcd-*"):
+        shutil.copy(path, bundle)
+    get_report("credentials", "rotate", "--dir", own, bundle)
+
+
 def test_bundle_of_another_cluster_is_refused(shared_cluster, volume_name, directory):
     cluster = shared_cluster
     other = directory / "other"

@@ -259,6 +259,14 @@ Status RotateBundle(const GlobalOptions& global, const CredentialOptions& option
   const bool is_etcd_member = !FileExists(options.bundle / kClusterFiles.credential);
   const BundleFiles& files = is_etcd_member ? kEtcdFiles : kClusterFiles;
   CLEAT_RETURN_IF_ERROR(directory.CheckOwnsCredential(files, options.bundle / files.credential));
+  if (const fs::path etcd_credential = options.bundle / kEtcdFiles.credential;
+      FileExists(etcd_credential) &&
+      !directory.CheckOwnsCredential(kEtcdFiles, etcd_credential).ok()) {
+    return {StatusCode::kInvalidArgument,
+            "{} is not from this directory's etcd authority, so etcd would refuse its replacement; "
+            "first install this directory's etcd-* files on all controllers and etcd members",
+            etcd_credential.string()};
+  }
   CLEAT_ASSIGN_OR_RETURN(const std::vector<uint64_t> previous_ids,
                          ReadCredentialIds(options.bundle));
   const std::array owner_guards = {FileOwnerGuard(options.bundle / kClusterFiles.credential),

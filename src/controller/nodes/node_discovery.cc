@@ -19,6 +19,7 @@ bool IsDiscoveringNodes(const LeaderContext& context) {
   return std::ranges::any_of(context.state.GetNodes(), [&](const NodeState* node) {
     if (node->IsRemoved()) return false;
     if (node->is_up) return !node->session.has_complete_report;
+    if (MayBeSearchingForLeader(context, *node)) return true;
     // A heartbeat that a peer relays has a report, and does not mark the node up.
     return term_age < kFirstHeartbeatTimeout &&
            !(node->session.has_complete_report && node->session.was_up);

@@ -10,7 +10,7 @@ bool IsDiscoveringNodes(const LeaderContext& context);
 // Fails with kUnavailable while IsDiscoveringNodes is true.
 Status CheckNodesAreDiscovered(const LeaderContext& context);
 // Whether `node` counts as down, but may run and still be searching for this new leader. Beside
-// controllers that do not answer, that can outlast IsDiscoveringNodes.
+// controllers that do not answer, that takes several seconds.
 bool MayBeSearchingForLeader(const LeaderContext& context, const NodeState& node);
 // Completes once IsDiscoveringNodes is false.
 Task<> WaitForNodeDiscovery(const LeaderContext& context);

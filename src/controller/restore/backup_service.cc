@@ -93,7 +93,10 @@ std::string ConvertValue(std::string_view key, std::string value, uint64_t resto
   AddCheckedWriterEpochs(volume, restore_version);
   volume.mutable_checked_epochs()->clear_size_bytes();
   SetRecoveredChunkCount(volume, GetChunkCount(volume.size_bytes()));
-  if (volume.snapshot_id() != 0) volume.set_needs_snapshot_markers(true);  // X9
+  // X9. An import may have finished since.
+  if (volume.snapshot_id() != 0 || volume.is_import_target()) {
+    volume.set_needs_snapshot_markers(true);
+  }
   // Their opens may have completed since.
   for (proto::OpenWriter& writer : *volume.mutable_open_writers()) writer.clear_is_opening();
   volume.clear_clone_source();  // It may have been completed since. No chunk is created empty.

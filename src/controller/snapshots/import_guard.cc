@@ -51,6 +51,12 @@ Status CheckImportClaim(const proto::VolumeRecord& volume, const proto::ImportCl
     return is_owner ? Status() : MakeImportEndedError(volume);
   }
   if (guard == nullptr && !IsAwaitingImport(volume)) return {};
+  if (volume.has_backup_writer_epoch() && volume.needs_snapshot_markers()) {
+    return {
+        StatusCode::kUnavailable,
+        "the chunks of restored volume {} have not all reported whether its import has finished",
+        volume.name()};
+  }
   return {
       StatusCode::kConflict,
       "an import into volume {} has not finished; wait for it, or repeat `cleat snapshot import`",

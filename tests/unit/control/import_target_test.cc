@@ -102,6 +102,30 @@ TEST_F(ImportTargetTest, GuardsThatHaveTimedOutUnlockNothing) {
   EXPECT_EQ(OpenTarget().status().code(), StatusCode::kConflict);
 }
 
+// K1321. The parameter is whether the backup has the guard.
+class FinishedImportTest : public ImportTargetTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(, FinishedImportTest, testing::Bool());
+
+TEST_P(FinishedImportTest, FirstOpenAfterRestoreSucceeds) {
+  proto::DeleteSnapshotRequest deletion;
+  deletion.set_volume_id(volume_id_);
+  *deletion.mutable_import_claim() = claim_;
+  deletion.set_snapshot_id(Call(kCreateSnapshot, MakeGuardCreation())->snapshot_id());
+  if (GetParam()) backup_ = BackUp();
+  ASSERT_TRUE(Call(kCreateSnapshot, MakeCreation("mon", /*identity=*/7, claim_)).ok());
+  ASSERT_TRUE(Call(kDeleteSnapshot, deletion).ok());
+  simulation_.RunFor(2s);
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup_).ok());
+  Status status;
+  ASSERT_TRUE(WaitUntil([&] {
+    status = OpenTarget().status();
+    return status.ok() || status.code() == StatusCode::kConflict;
+  }));
+  EXPECT_TRUE(status.ok()) << status.message();
+}
+
 TEST_F(ImportTargetTest, FinishedImportWhoseSnapshotWasDeletedIsUnlocked) {
   const uint64_t guard_id = Call(kCreateSnapshot, MakeGuardCreation())->snapshot_id();
   const uint64_t imported_id =

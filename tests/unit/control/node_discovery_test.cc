@@ -91,6 +91,17 @@ TEST_F(NodeDiscoveryTest, NodeThatFindsTheLeaderSlowlyIsNotDeclaredLost) {
   EXPECT_FALSE(is_declared_lost);
 }
 
+// K1320.
+TEST_F(NodeDiscoveryTest, CreationWaitsForNodeThatFindsTheLeaderSlowly) {
+  ElectLeaderWithLateNode("node0", /*delay=*/6s);
+  EXPECT_EQ(DescribeNode("node0").state(), "up");
+  proto::CreateVolumeRequest creation;
+  creation.set_name("new");
+  creation.set_size_bytes(kChunkBytes);
+  creation.set_request_token(1);
+  EXPECT_TRUE(Call(kCreateVolume, creation).ok());
+}
+
 TEST_F(NodeDiscoveryTest, DiskOfNodeThatNoPeerHearsIsReplacedSoon) {
   nodes_[0].machine->LosePower();
   simulation_.RunFor(5s);
