@@ -184,15 +184,16 @@ void SaveRecoverySummary(const GlobalOptions& global, const std::string& summary
   WarnIfNotRecorded("recovery", WriteSummary(global, kRecoverySuffix, summary));
 }
 
-void SaveEarlierRecovery(const GlobalOptions& global, const proto::ForcedRecoveryPlan& plan) {
+RecoveryList ListRecoveries(const proto::ForcedRecoveryPlan& plan) {
   proto::ClusterSummary summary;
-  const auto is_recovered = [&](const proto::VolumeSize& volume) {
-    return volume.volume_id() == plan.volume_id() && !volume.recovered_chunks().empty();
-  };
-  if (summary.ParseFromString(plan.cluster_summary()) &&
-      std::ranges::any_of(summary.volumes(), is_recovered)) {
-    SaveRecoverySummary(global, plan.cluster_summary());
-  }
+  if (!summary.ParseFromString(plan.cluster_summary())) return {};
+  const auto volume =
+      std::ranges::find(summary.volumes(), plan.volume_id(), &proto::VolumeSize::volume_id);
+  return volume == summary.volumes().end() ? RecoveryList() : volume->recovered_chunks();
+}
+
+void SaveEarlierRecovery(const GlobalOptions& global, const proto::ForcedRecoveryPlan& plan) {
+  if (!ListRecoveries(plan).empty()) SaveRecoverySummary(global, plan.cluster_summary());
 }
 
 void SaveDeletionSummary(const GlobalOptions& global) {

@@ -10,9 +10,14 @@
 
 #include "cli/admin_session.h"
 #include "rpc/admin.pb.h"
+#include "rpc/cluster_summary.pb.h"
 
 namespace cleat {
 
+using RecoveryList = google::protobuf::RepeatedPtrField<proto::RecoveredChunks>;
+
+// Returns the forced recoveries that the summary of `plan` shows for its volume.
+RecoveryList ListRecoveries(const proto::ForcedRecoveryPlan& plan);
 // `summary` is that of a ForcedRecoveryPlan.
 void SaveRecoverySummary(const GlobalOptions& global, const std::string& summary);
 // Saves the summary of `plan` only if its volume has had a forced recovery.

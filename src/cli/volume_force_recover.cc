@@ -1,8 +1,11 @@
 #include "cli/volume_force_recover.h"
 
+#include <fmt/ranges.h>
+
 #include "cli/admin_session.h"
 #include "cli/recovery_summary.h"
 #include "cli/report.h"
+#include "controller/metadata/id_set.h"
 #include "rpc/admin_methods.h"
 
 namespace cleat {
@@ -48,13 +51,40 @@ void PrintPlan(const GlobalOptions& global, const proto::ForcedRecoveryPlan& pla
   PrintReport(global, report, rows);
 }
 
-// The controller selects the sources again when it recovers the chunks.
-void UpdateSources(const proto::ForcedRecoveryPlan& executed, proto::ForcedRecoveryPlan& plan) {
+// Whether an attempt whose response was lost has recovered the chunk.
+bool IsRecoveredSince(uint64_t chunk_index, const RecoveryList& planned,
+                      const RecoveryList& executed) {
+  using Recovery = proto::RecoveredChunks;
+  return std::ranges::any_of(executed, [&](const Recovery& recovery) {
+    return std::ranges::count(planned, recovery.min_version(), &Recovery::min_version) == 0 &&
+           IdSet(recovery.indexes()).Contains(chunk_index);
+  });
+}
+
+// The controller selects the chunks and their sources again when it recovers them. Removes those
+// that it has skipped from `plan`, and returns their indexes.
+std::vector<uint64_t> UpdatePlan(const proto::ForcedRecoveryPlan& executed,
+                                 proto::ForcedRecoveryPlan& plan) {
   using Chunk = proto::ForcedRecoveryPlan::Chunk;
-  for (Chunk& chunk : *plan.mutable_chunks()) {
+  const RecoveryList planned_recoveries = ListRecoveries(plan);
+  const RecoveryList executed_recoveries = ListRecoveries(executed);
+  std::vector<uint64_t> skipped_indexes;
+  for (const Chunk& chunk : std::exchange(*plan.mutable_chunks(), {})) {
     const auto entry = std::ranges::find(executed.chunks(), chunk.index(), &Chunk::index);
-    if (entry != executed.chunks().end()) chunk = *entry;
+    if (entry != executed.chunks().end()) {
+      *plan.add_chunks() = *entry;
+    } else if (IsRecoveredSince(chunk.index(), planned_recoveries, executed_recoveries)) {
+      *plan.add_chunks() = chunk;
+    } else {
+      skipped_indexes.push_back(chunk.index());
+    }
   }
+  // A skipped chunk may have been the reason for a snapshot's deletion.
+  if (!skipped_indexes.empty() && !executed.chunks().empty()) {
+    *plan.mutable_lost_snapshots() = executed.lost_snapshots();
+    *plan.mutable_lost_snapshot_ids() = executed.lost_snapshot_ids();
+  }
+  return skipped_indexes;
 }
 
 Status ForceRecover(const GlobalOptions& global, const ForceRecoverOptions& options) {
@@ -98,9 +128,13 @@ Status ForceRecover(const GlobalOptions& global, const ForceRecoverOptions& opti
   SaveRecoverySummary(global, plan.cluster_summary());
   CLEAT_ASSIGN_OR_RETURN(const auto executed, session->Call(method, request, kRecoveryTimeout));
   SaveRecoverySummary(global, executed.cluster_summary());
-  UpdateSources(executed, plan);
-  PrintPlan(global, plan, /*is_forced=*/true);
-  return {};
+  const std::vector<uint64_t> skipped_indexes = UpdatePlan(executed, plan);
+  if (!plan.chunks().empty()) PrintPlan(global, plan, /*is_forced=*/true);
+  if (skipped_indexes.empty()) return {};
+  return {StatusCode::kConflict,
+          "these chunks were not recovered, because a member's state has changed: {}; see `cleat "
+          "status`, and repeat the command if they still need it",
+          fmt::join(skipped_indexes, ", ")};
 }
 
 }  // namespace
