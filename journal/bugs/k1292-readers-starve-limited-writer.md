@@ -15,6 +15,7 @@ With that check's clients and limits, each of the six handles got an equal share
 | A disk's own buckets refill at the limit. Requests that no handle had charged, as after a new limit, left a debt that never fell while readers used the whole limit. Small requests pass such a debt, and large ones are refused | A write of 8 MiB was still refused after 20 s, beside two readers | A handle with a refused request keeps charging its share, which the others then leave unused |
 
 **Measured.** In 45 s of the unchanged workload, the longest write took 6.3 s before the second fix and 1.6 s with it. With 10 ms of network latency, it took 9.5 s and 1.9 s.
+With all three fixes, `run_check.py --duration 330 --seed 1 --scenarios change_limits_during_failover --front-ends` passed 24 rounds at a load average of about 100. The longest write took 5.0 s. The long form was not repeated.
 
 **Tests.** `test_limit_starvation.py` has one for each cause, and so has `VolumeLimitsTest`. On the unfixed build, those of the first two causes failed in each run, and that of the third in 5 of 8. The simulator's were not run without the fix.
 
