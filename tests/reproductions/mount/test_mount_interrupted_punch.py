@@ -22,6 +22,8 @@ def test_killed_mount_leaves_partial_punch():
     write_fragments([path / "file"], EXTENT_COUNT + 1)
     reader_path, _ = start_mount(cluster, "reader", "--read-only")
     descriptor = os.open(reader_path / "file", os.O_RDONLY)
+    # Without a limit, all discards complete within 0.2 s, and so may precede the kill.
+    cluster.run("volume", "limit", "db", "--iops", 200)
     length = EXTENT_COUNT * EXTENT_SPACING
     if not IS_CONTROL:
         run_program("fallocate", "--punch-hole", "--offset", length, "--length", 64 * KIB,
@@ -29,6 +31,8 @@ def test_killed_mount_leaves_partial_punch():
     cluster.spawn_process("fallocate", "--punch-hole", "--length", length, path / "file")
     assert poll_until(lambda: os.pread(descriptor, 1, 0) == b"\0", interval_s=0.001)
     mount.kill()
+    mount.wait()
+    cluster.run("volume", "limit", "db", "--iops", 0)
     descriptor = os.open(start_mount(cluster, "successor")[0] / "file", os.O_RDONLY)
     kept_count = sum(os.pread(descriptor, 1, offset) == b"x"
                      for offset in range(0, length, EXTENT_SPACING))

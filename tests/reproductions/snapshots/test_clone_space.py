@@ -4,18 +4,13 @@ import time
 
 from harness.prometheus import get_samples
 from testbed.client import Volume, fill_range, try_open_writer
-from testbed.cluster import CHUNKSERVERS, Cluster, start_cluster
+from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.disks import list_free_mib, restart_on_disk
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
 from testbed.processes import get_output
+from testbed.store_files import get_image_mib
 from testbed.timing import poll_until
 from testbed.units import BLOCK_SIZE, MIB
-
-
-def get_image_mib(cluster: Cluster) -> int:
-    """Return the space that the images of the first chunkserver take."""
-    paths = cluster.get_data_directory(CHUNKSERVERS[0]).glob("*.image")
-    return sum(path.stat().st_blocks * 512 for path in paths) // MIB
 
 
 def test_clones_within_limits_leave_log_space_for_writes():
@@ -77,11 +72,11 @@ def test_refreshed_clone_frees_unused_blocks():
         if not IS_CONTROL:
             delete_round(index - 1)
     max_mib = 4 * data_mib
-    is_freed = poll_until(lambda: get_image_mib(cluster) <= max_mib, 75, 1)
+    is_freed = poll_until(lambda: get_image_mib(cluster, CHUNKSERVERS[0]) <= max_mib, 75, 1)
     check_outcome(is_freed,
                   f"""expected at most {max_mib} MiB of images on a disk for {data_mib} MiB of data
                   in one volume, one snapshot and one clone; 75 s after round {round_count}, they
-                  take {get_image_mib(cluster)} MiB""")
+                  take {get_image_mib(cluster, CHUNKSERVERS[0])} MiB""")
 
 
 def test_node_that_missed_clones_keeps_free_space():

@@ -6,16 +6,12 @@ from testbed.client import Volume, fill_range
 from testbed.cluster import start_cluster
 from testbed.disks import list_free_mib, restart_on_disk
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
+from testbed.store_files import get_image_mib
 from testbed.timing import poll_until
 from testbed.units import MIB
 
 DATA_MIB, DISK_MIB = 200, 330
 RECOVERY_TIMEOUT_S = 40
-
-
-def get_image_mib(cluster, name):
-    return sum(path.stat().st_blocks * 512
-               for path in cluster.get_data_directory(name).glob("*.image")) // MIB
 
 
 def test_full_backup_keeps_deleted_snapshot():

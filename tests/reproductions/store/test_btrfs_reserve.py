@@ -9,7 +9,7 @@ import pytest
 from harness.command import run_program
 from testbed.client import Volume
 from testbed.cluster import CHUNKSERVERS, start_cluster
-from testbed.disks import list_free_mib, restart_on_disk
+from testbed.disks import fill_disk, list_free_mib, restart_on_disk
 from testbed.outcome import IS_CONTROL, check_outcome
 from testbed.timing import poll_until
 from testbed.units import CHUNK_SIZE, MIB
@@ -49,6 +49,8 @@ def fill_small_disk(is_first_lap=False, is_copied=False):
         time.sleep(0.01)
     if is_copied and not IS_CONTROL:
         poll_until(lambda: count_reserve_parts(cluster) == 0)
+        # If the last batch has fit in the log, the remaining blocks may suffice for a failover.
+        fill_disk(disk / "filler")
     else:
         time.sleep(30)  # The node's own retries must not use up the reserve.
     return cluster, disk, volume

@@ -1,6 +1,5 @@
 """Service while disks are full."""
 
-import contextlib
 import os
 import re
 import resource
@@ -14,7 +13,7 @@ from harness.command import run_program
 from testbed.client import Queue, Volume, fill_range
 from testbed.cluster import CHUNKSERVERS, start_cluster
 from testbed.conditions import wait_for_empty_logs
-from testbed.disks import list_free_mib, restart_on_disk
+from testbed.disks import fill_disk, list_free_mib, restart_on_disk
 from testbed.loads import finish_verified_load, start_verified_load
 from testbed.nbd_client import connect_nbd, export_volume, make_buffer, wait_for_command
 from testbed.outcome import IS_CONTROL, check_outcome, log_step
@@ -100,16 +99,6 @@ def test_full_member_blocks_epoch_start():
         f" '{discard_status[:7]}'"
     )
     check_outcome(read_status == discard_status == "ok" and data == expected, summary)
-
-
-def fill_disk(path):
-    with open(path, "ab") as file:
-        size = os.fstat(file.fileno()).st_size
-        for step in (16 * MIB, MIB, 64 * KIB, BLOCK_SIZE):
-            with contextlib.suppress(OSError):
-                while size < GIB:
-                    os.posix_fallocate(file.fileno(), size, step)
-                    size += step
 
 
 @pytest.mark.parametrize("variant", ["btrfs", "xfs"])

@@ -1,6 +1,7 @@
 """File systems of a chosen size or with injected faults, and copies of data directories."""
 
 import contextlib
+import os
 import shutil
 import threading
 import time
@@ -9,7 +10,7 @@ from typing import Iterable, Iterator
 
 from harness.command import run_program
 from testbed.cluster import Cluster
-from testbed.units import BLOCK_SIZE, MIB
+from testbed.units import BLOCK_SIZE, GIB, KIB, MIB
 
 FORMAT_COMMANDS = {"ext4": ["mkfs.ext4", "-q", "-b", "4096", "-m", "0"],
                    "xfs": ["mkfs.xfs", "-q", "-s", "size=4096"],
@@ -62,6 +63,17 @@ def restart_on_disk(cluster: Cluster, name: str, size_mib: int, file_system: str
 
 def list_free_mib(mount_points: Iterable[Path]) -> list[int]:
     return [shutil.disk_usage(path).free // MIB for path in mount_points]
+
+
+def fill_disk(path: Path) -> None:
+    """Extend the file `path` until its file system has no free block, or to 1 GiB."""
+    with open(path, "ab") as file:
+        size = os.fstat(file.fileno()).st_size
+        for step in (16 * MIB, MIB, 64 * KIB, BLOCK_SIZE):
+            with contextlib.suppress(OSError):
+                while size < GIB:
+                    os.posix_fallocate(file.fileno(), size, step)
+                    size += step
 
 
 class FaultyDisk:

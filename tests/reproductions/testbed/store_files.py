@@ -18,6 +18,15 @@ def find_image(cluster: Cluster, name: str) -> Path:
     return path
 
 
+def get_image_mib(cluster: Cluster, name: str) -> int:
+    """Return the space that the images of node `name` take."""
+    allocated_bytes = 0
+    for path in cluster.get_data_directory(name).glob("*.image"):
+        with contextlib.suppress(FileNotFoundError):  # A merge has deleted it since the listing.
+            allocated_bytes += path.stat().st_blocks * 512
+    return allocated_bytes // MIB
+
+
 def get_log_path(cluster: Cluster, name: str) -> Path:
     return cluster.get_data_directory(name) / "shard-0.log"
 
