@@ -1,11 +1,13 @@
 """Imports and exports beside a second command, a deleted volume, a full disk and a limit."""
 
 import contextlib
+import functools
 import os
 import signal
 import subprocess
 import time
 from pathlib import Path
+from typing import Callable
 
 from harness.command import CLEAT
 from testbed.client import OpenError, Volume, describe_page, fill_range, write_and_close
@@ -79,13 +81,15 @@ def finish_import(process: LoggedProcess) -> str:
     return f"{process.wait(100)} ({process.get_last_log_line()})"
 
 
-def pause_at_log_line(cluster: Cluster, process: LoggedProcess, text: str,
-                      line_count: int = 1) -> None:
-    """Pause `process` once the controller has logged `line_count` more lines with `text`."""
-    expected_count = cluster.read_log("controller-1").count(text) + line_count
-    assert poll_until(lambda: cluster.read_log("controller-1").count(text) >= expected_count,
+def start_and_pause_at_log_line(cluster: Cluster, start_process: Callable[[], LoggedProcess],
+                                text: str) -> LoggedProcess:
+    """Start a process, and pause it once the controller has logged another line with `text`."""
+    initial_count = cluster.read_log("controller-1").count(text)
+    process = start_process()
+    assert poll_until(lambda: cluster.read_log("controller-1").count(text) > initial_count,
                       30, 0.001), f"the controller has not logged {text!r}: {process.read_log()}"
     pause_processes([process.pid])
+    return process
 
 
 def test_stalled_import_of_deleted_volume_leaves_new_volume_alone():
@@ -123,13 +127,16 @@ def test_concurrent_imports_leave_no_partial_contents():
     full_path, incremental_path = export_chain(cluster, data_size)
     cluster.run("snapshot", "import", full_path, "restored")
     stream = incremental_path.read_bytes()
-    first_import = start_piped_import(cluster, stream[:4 * KIB])
-    pause_at_log_line(cluster, first_import, "creating snapshot restored@unfinished-import ")
-    second_import = cluster.spawn_process(CLEAT, "snapshot", "import", incremental_path, "restored")
+    first_import = start_and_pause_at_log_line(
+        cluster, lambda: start_piped_import(cluster, stream[:4 * KIB]),
+        "creating snapshot restored@unfinished-import ")
+    start_import = functools.partial(cluster.spawn_process, CLEAT, "snapshot", "import",
+                                     incremental_path, "restored")
     if IS_CONTROL:
+        second_import = start_import()
         second_import.wait(60)
     else:
-        pause_at_log_line(cluster, second_import, "deleting snapshot")
+        second_import = start_and_pause_at_log_line(cluster, start_import, "deleting snapshot")
     first_import.send_signal(signal.SIGCONT)
     if not IS_CONTROL:
         send_data(first_import, stream[4 * KIB:BATCH_SIZE + MIB])
@@ -155,24 +162,25 @@ def test_concurrent_repetitions_leave_volume_readable():
     full_path, incremental_path = export_chain(cluster, data_size)
     cluster.run("snapshot", "import", full_path, "restored")
     start_piped_import(cluster, incremental_path.read_bytes()[:BATCH_SIZE + 2 * MIB]).kill()
-    command = (CLEAT, "snapshot", "import", incremental_path, "restored")
-    first_import = cluster.spawn_process(*command)
+    start_import = functools.partial(cluster.spawn_process, CLEAT, "snapshot", "import",
+                                     incremental_path, "restored")
     if IS_CONTROL:
+        first_import = start_import()
         first_import.wait(60)
-        second_import = cluster.spawn_process(*command)
+        second_import = start_import()
     else:
-        pause_at_log_line(cluster, first_import, "deleting snapshot")
-        second_import = cluster.spawn_process(*command)
-        pause_at_log_line(cluster, second_import, "creating snapshot restored@unfinished-import.")
+        first_import = start_and_pause_at_log_line(cluster, start_import, "deleting snapshot")
+        second_import = start_and_pause_at_log_line(cluster, start_import,
+                                                    "creating snapshot restored@unfinished-import.")
         first_import.send_signal(signal.SIGCONT)
     log_step("first repetition:", finish_import(first_import))
     second_import.send_signal(signal.SIGCONT)
     log_step("second repetition:", finish_import(second_import))
-    result = finish_import(cluster.spawn_process(*command))
+    result = finish_import(start_import())
     snapshots = list_snapshots(cluster, "restored")
     for name in set(snapshots) - {"monday", "tuesday"}:
         log_step(get_output(cluster.run("snapshot", "delete", "restored", name, check=False)))
-        log_step("fourth repetition:", finish_import(cluster.spawn_process(*command)))
+        log_step("fourth repetition:", finish_import(start_import()))
     contents = describe_contents("restored", data_size)
     check_outcome(contents == "t" * (data_size // MIB),
                   f"""expected only "t" in each MiB; the last repetition gave {result}, the

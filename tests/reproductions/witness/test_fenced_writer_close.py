@@ -32,12 +32,14 @@ print(volume.read_range(offset, 4096)[0])
 sys.stdin.readline()
 volume.close_volume()
 """
+# An open returns kCacheLeaseDuration (250 ms) after its fences, so SIGALRM ends the process first.
 OPENER_SOURCE = """
-import sys
+import signal, sys
 from testbed.client import Volume
 reader = Volume()
 print([reader.read_range(index * (10 << 30), 4096)[0] for index in range(3)])
 sys.stdin.readline()
+signal.setitimer(signal.ITIMER_REAL, 0.2)
 Volume(is_writer=True, client=reader.client)
 print("opened")
 """
@@ -75,7 +77,7 @@ def test_close_of_fenced_writer_hides_unanswered_write(variant):
                       interval_s=0.001)
     if not IS_CONTROL:
         opener.stdin.write("open\n")
-        time.sleep(0.2)
+        assert opener.wait(30) == -signal.SIGALRM
     opener.kill()
     writer.stdin.write("read\n")
     read_status = writer.stdout.readline().strip()
