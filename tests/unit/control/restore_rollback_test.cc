@@ -347,6 +347,43 @@ TEST_F(RestoreTest, EarlierMemberIsExplainedByAMemberThatWasRolledBack) {
   EXPECT_THAT(GetStatusText(), testing::Not(HasSubstr("too late")));
 }
 
+// K1411, which tests/simulation/open_bugs.txt runs as an expected failure. A learner crashes before
+// it has saved the chunk's record, and its copy is cancelled.
+TEST_F(RestoreTest, DISABLED_LearnerWithoutASavedRecordIsNotRetained) {
+  options_.balance_interval = 1h;
+  StartWithVolume(3, 3);
+  TestNode& primary = GetPrimary();
+  primary.machine->CrashProcesses();  // A replica of epoch 1 needs no record.
+  StartNode(primary);
+  ASSERT_TRUE(WriteToEachChunk("new").ok());
+  ASSERT_TRUE(WaitUntilHealthy());
+  TestNode& learner = AddNode("learner", nodes_[0].rack);
+  StartNode(learner);
+  simulation_.RunFor(2s);
+  SimulatedDrive& drive = learner.machine->GetDrive();
+  drive.SetFilter([](const DiskOperation& operation) {
+    return operation.type == DiskOperationType::kWrite &&
+           operation.file_name.starts_with("chunk-records");
+  });
+  proto::DrainNodeRequest drain;
+  drain.set_name("node0");
+  ASSERT_TRUE(Call(kDrainNode, drain).ok());
+  simulation_.RunFor(3s);
+  ASSERT_GT(drive.GetHeldOperationCount(), 0);
+  learner.machine->LosePower();
+  drive.SetFilter(nullptr);
+  drain.set_cancel(true);
+  ASSERT_TRUE(Call(kDrainNode, drain).ok());
+  simulation_.RunFor(5s);
+  const proto::RestoreRequest backup = BackUp();
+  LoseEtcd();
+  ASSERT_TRUE(Restore(backup).ok());
+  StartNode(learner);
+  simulation_.RunFor(60s);
+  ASSERT_NE(DescribeFirstChunk().primary(), "");
+  EXPECT_THAT(GetStatusText(), testing::Not(HasSubstr("too late"))) << "the learner is retained";
+}
+
 // The chunk of a volume that was deleted after the backup stays unverified, so a disk that the
 // metadata does not know is admitted.
 TEST_F(RestoreTest, OldCopyOfAnErasedDiskDoesNotVote) {
