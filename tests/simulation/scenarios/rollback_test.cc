@@ -773,23 +773,31 @@ TEST_F(CopiedCutTest, CopyAfterTheForkResumesAfterARestart) {
 // K1213. The fork of the last merge exceeds kMaxForksPerReplica, unless the copy ends the others.
 class CopyAfterSeveralForksTest : public CopiedCutTest {
  protected:
-  void AddMaxForks() {
-    for (size_t count = 0; count < kMaxForksPerReplica; ++count) {
+  Epoch GetEpoch() { return GetVolumeInfo().chunks(0).epoch(); }
+
+  // The epochs of these forks are at least `min_epoch_gap` apart. A further one that is closer to
+  // the last is combined with it.
+  void AddMaxForks(Epoch min_epoch_gap) {
+    StartEpochWithoutLaggingMember();
+    for (size_t count = 1; count < kMaxForksPerReplica; ++count) {
+      for (const Epoch fork_epoch = GetEpoch(); GetEpoch() + 1 < fork_epoch + min_epoch_gap;) {
+        Node& node = FindPrimary();
+        cluster->StopNodeGracefully(node);
+        simulation.RunFor(15s);
+        cluster->StartNode(node);
+        ASSERT_NO_FATAL_FAILURE(WriteAllCells());
+      }
       StartEpochWithoutLaggingMember();
-      // Makes the last two forks the closest.
-      if (count + 1 == kMaxForksPerReplica) break;
-      cluster->StopNodeGracefully(*primary);
-      simulation.RunFor(15s);
-      cluster->StartNode(*primary);
-      WriteAllCells();
     }
   }
 
-  // Returns the status of a write that needs `lagging`, after one more merge without it.
-  Status WriteAfterAnotherFork() {
+  void AddForkAfterCopy() {
     lagging->machine.LosePower();
     cluster->SetMessageFilter(nullptr);
     StartEpochWithoutLaggingMember();
+  }
+
+  Status WriteThroughLaggingMember() {
     current->machine.LosePower();
     cluster->StartNode(*lagging);
     return cluster->RunTask(writer->Write({0, 1}, 15s));
@@ -797,27 +805,34 @@ class CopyAfterSeveralForksTest : public CopiedCutTest {
 };
 
 TEST_F(CopyAfterSeveralForksTest, CopyAfterSeveralForksIsKeptThroughAnother) {
-  AddMaxForks();
+  AddMaxForks(/*min_epoch_gap=*/2);
   CopyUntil(CopyStage::kWithinPass);
-  EXPECT_TRUE(IsOk(WriteAfterAnotherFork()));
+  AddForkAfterCopy();
+  EXPECT_TRUE(IsOk(WriteThroughLaggingMember()));
 }
 
 // A primary that never serves removes no forks.
 TEST_F(CopyAfterSeveralForksTest, DISABLED_CopyOfAnUnservedEpochIsKept) {
-  AddMaxForks();
+  constexpr Epoch kMinEpochGap = 16;  // Far above the epochs that the two failovers below take.
+  ASSERT_NO_FATAL_FAILURE(AddMaxForks(kMinEpochGap));
+  const Epoch fork_epoch = GetEpoch();
   cluster->StopNodeGracefully(*current);
   simulation.RunFor(200ms);
   primary->machine.LosePower();
-  cluster->SetMessageFilter([this](const NetworkPort&, const NetworkPort&, const Message& sent) {
+  cluster->SetMessageFilter([=, this](const NetworkPort&, const NetworkPort&, const Message& sent) {
     const auto request = MatchMessage(sent, kReadImage);
-    const bool is_dropped = request && request->body.range.offset > 0;
-    is_copy_blocked |= is_dropped;
-    return is_dropped ? FilterAction::kDrop : FilterAction::kDeliver;
+    const bool continues_copy = request && request->body.range.offset > 0;
+    is_copy_blocked |= continues_copy;
+    const auto status = MatchMessage(sent, kStatus);
+    const bool reports_start = status && status->body.started_epoch > fork_epoch;
+    return continues_copy || reports_start ? FilterAction::kDrop : FilterAction::kDeliver;
   });
   for (Node* node : {primary, lagging}) cluster->StartNode(*node);
-  ASSERT_TRUE(cluster->RunUntil([this] { return is_copy_blocked; }, 10s));
+  ASSERT_TRUE(cluster->RunUntil([this] { return is_copy_blocked; }, 60s));
   simulation.RunFor(100ms);
-  EXPECT_TRUE(IsOk(WriteAfterAnotherFork())) << "the intact member was taken for diverged";
+  AddForkAfterCopy();
+  ASSERT_LT(GetEpoch(), fork_epoch + kMinEpochGap);
+  EXPECT_TRUE(IsOk(WriteThroughLaggingMember())) << "the intact member was taken for diverged";
 }
 
 // K1093. The copied cut has the seq of a write that its epoch has voided. A rollback to before the
