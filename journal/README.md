@@ -140,12 +140,11 @@ a benchmark's roofline, and for the metadata version at which a restore starts.
 | [guard-tests](guard-tests.md) | Which test covers each safeguard |
 | [outside-check](outside-check.md) | How the promises are checked on real processes, with every run |
 | [reproduction-suite](reproduction-suite.md) | How each bug keeps a test |
-| [tests-on-busy-machines](tests-on-busy-machines.md) | Why two tests failed without enough CPU time |
-| [races-in-test-setups](races-in-test-setups.md) | Which reproductions depended on chance, and how they were found |
 | [benchmark-design](benchmark-design.md) | Why Cleat has its own load generator |
 | [ci-time](ci-time.md) | How the tests fit into CI |
 | [tests-on-busy-machines](tests-on-busy-machines.md) | Why tests failed on busy machines |
 | [races-in-test-setups](races-in-test-setups.md) | Which reproductions depended on chance, and how they were found |
+| [independent-attempts](independent-attempts.md) | Which fixes of 0.4.0 were tried independently, and what held |
 | [release-audit](release-audit.md) | Which assumptions about Linux, etcd and NBD were checked |
 
 ## Measurements
