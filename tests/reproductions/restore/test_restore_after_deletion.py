@@ -36,6 +36,9 @@ def test_restore_undoes_deletion(variant):
     bundle_config = cluster.directory / "credentials" / "administrator" / "client.toml"
     run_cleat("--config", bundle_config if variant == "other-config" else cluster.config,
               "volume", "delete", "db", "--force")
+    if variant == "administrator":  # Leaves only the record beside the configuration.
+        (shared_path,) = cluster.directory.glob("credentials/controllers-*.deletions")
+        shared_path.unlink()
     names, witness = cluster.list_names("controller"), cluster.get_leader()
     if not IS_CONTROL:
         if variant == "stopped-controller":

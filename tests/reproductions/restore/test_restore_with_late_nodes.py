@@ -242,6 +242,9 @@ def test_restore_serves_history_before_forced_recovery(variant):
         restart_controllers(cluster, loses_state=variant != "restarted")
     if variant in ("no-witness", "no-record"):
         delete_recovery_records(cluster)
+    if variant == "no-evidence":  # Leaves only the record beside the configuration.
+        (shared_path,) = cluster.directory.glob("credentials/controllers-*.recovery")
+        shared_path.unlink()
     restore_metadata(cluster, backup_path,
                      node_names=[*CHUNKSERVERS, *(new_names if variant == "no-witness" else [])])
     cluster.try_start_nodes([survivor, *lost_names, *(new_names if IS_CONTROL else [])])

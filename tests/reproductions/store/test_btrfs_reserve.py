@@ -49,10 +49,11 @@ def fill_small_disk(is_first_lap=False, is_copied=False):
         time.sleep(0.01)
     if is_copied and not IS_CONTROL:
         poll_until(lambda: count_reserve_parts(cluster) == 0)
-        # If the last batch has fit in the log, the remaining blocks may suffice for a failover.
-        fill_disk(disk / "filler")
     else:
         time.sleep(30)  # The node's own retries must not use up the reserve.
+    if is_copied:
+        # If the last batch has fit in the log, the remaining blocks may suffice for a failover.
+        fill_disk(disk / "filler")
     return cluster, disk, volume
 
 
