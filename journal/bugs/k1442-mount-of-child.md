@@ -1,4 +1,4 @@
-# K1442: a child's `pfsd_mount` makes its parent's mount writable (open)
+# K1442: a child's `pfsd_mount` makes its parent's mount writable
 
 **Found by** an independent test of the fixes (model-run). It is a regression of [K1341's fix](k1341-promotion-by-mount.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** The child's new attachment shares the write flag of the inherited one, which is in shared memory.
 
-**Why it stays.** No fix is included. The flag could be shared only with an attachment that the same process has made.
+**Fix.** The flag is shared only with an attachment that the same process has made. As in 0.3.0, files that a child has inherited stay read-only after its own mount.
 
-**Test.** `test_read_only_mount_deletes_file_after_mount_of_child`, an expected failure.
+**Test.** `test_read_only_mount_deletes_file_after_mount_of_child` fails without the fix.

@@ -1,4 +1,4 @@
-# K1443: a promoted mount takes 30 s to stop while it confirms a move (open)
+# K1443: a promoted mount takes 30 s to stop while it confirms a move
 
 **Found by** an independent test of the fixes (model-run). It is a regression of [K1345's fix](k1345-k1346-earlier-parent.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** The stop waits only for reloads before it reads no more requests. The child of `IsMoveBlocked` then waits for a reply, and the active request waits 30 s for that child.
 
-**Why it stays.** No fix is included. That wait could end with the stop. K1345's fix is kept, since that bug was a wrong answer.
+**Fix.** The stop kills that child, and the call gets `ESTALE`.
 
-**Test.** `test_stop_waits_for_child_of_move_check`, an expected failure that needs the race.
+**Test.** `test_stop_waits_for_child_of_move_check` fails without the fix.

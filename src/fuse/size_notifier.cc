@@ -279,6 +279,8 @@ Task<std::optional<int>> SizeNotifier::WaitForChild(ChildProcess child) {
   const Task<> deadlock = WaitForDeadlock(child.process_id);
   const Instant deadline = clock_.Now() + kReloadTimeout;
   while (deadlock.IsRunning() && clock_.Now() < deadline) {
+    // A mount that stops answers only the child of a reload.
+    if (notifier_.IsStopped() && child.process_id != reload_.process_id) break;
     if (co_await WaitWithTimeout(clock_, child.exit, kLockPollInterval))
       co_return co_await child.exit;
   }
@@ -498,7 +500,10 @@ Task<Errno> SizeNotifier::FinishUpdates(WriteDrainer& drainer,
   // A lost name keeps its inode from being deleted, or its directory from being moved. fchmod(2)
   // checks the kernel's copy of the owner without a request.
   const Task<> lookups = LookUpPaths(thread_, std::move(stale_paths));
-  co_await WaitWithTimeout(clock_, lookups, kReloadTimeout);
+  const Instant deadline = clock_.Now() + kReloadTimeout;
+  while (lookups.IsRunning() && !notifier_.IsStopped() && clock_.Now() < deadline) {
+    co_await WaitWithTimeout(clock_, lookups, kLockPollInterval);
+  }
   co_return 0;
 }
 

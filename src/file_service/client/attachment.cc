@@ -116,7 +116,8 @@ Errno Attachment::Promote() {
 }
 
 void Attachment::SharePromotion(const Attachment& other) {
-  if (IsReadOnly() && other.IsReadOnly() && daemon_id_ == other.daemon_id_) {
+  if (IsReadOnly() && other.IsReadOnly() && daemon_id_ == other.daemon_id_ &&
+      creator_fork_generation_ == other.creator_fork_generation_) {
     is_writer_ = other.is_writer_;
   }
 }

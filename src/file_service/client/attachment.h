@@ -39,8 +39,8 @@ class Attachment {
                       std::span<char> output = {});
 
   Errno Promote();
-  // If both are read-only and use one daemon, a promotion of either then applies to both. Call
-  // before another thread uses this one.
+  // If both are read-only, were made by this process and use one daemon, a promotion of either then
+  // applies to both. Call before another thread uses this one.
   void SharePromotion(const Attachment& other);
   Errno StatFileSystem(struct statvfs& usage);
   Errno StatPath(const char* path, struct stat& attributes);
@@ -58,6 +58,7 @@ class Attachment {
   Errno BorrowChannel(std::unique_ptr<ClientChannel>& channel);
   void ReturnChannel(std::unique_ptr<ClientChannel> channel);
 
+  const uint64_t creator_fork_generation_ = GetForkGeneration();
   std::string socket_path_;
   RandomId daemon_id_{};
   std::shared_ptr<std::atomic<bool>> is_writer_;  // In memory that children share.
