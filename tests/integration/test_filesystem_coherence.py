@@ -417,7 +417,7 @@ def test_ignore_syncfs_writes_behind(start_cluster) -> None:
     chunk_count, attempt_count = 6, 20
     cluster = start_cluster("--chunkservers", 6)
     cluster.run("mkfs", cluster.create_volume("data", f"{10 * chunk_count}GiB"))
-    with concurrent.futures.ThreadPoolExecutor(attempt_count) as executor, \
+    with concurrent.futures.ThreadPoolExecutor(attempt_count + 1) as executor, \
             mount_volume(cluster.config, "data", "--ignore-syncfs",
                          launcher=WITHOUT_DEVICE) as mount:
         paths = [mount.path / str(index) for index in range(attempt_count * chunk_count)]
@@ -437,7 +437,10 @@ def test_ignore_syncfs_writes_behind(start_cluster) -> None:
             writes.append(executor.submit(os.write, descriptor, b"data"))
             if concurrent.futures.wait(writes, 5, concurrent.futures.FIRST_COMPLETED).done:
                 break
-        assert next(concurrent.futures.as_completed(writes, COMMAND_TIMEOUT_S)).result() == 4
+        write = next(concurrent.futures.as_completed(writes, COMMAND_TIMEOUT_S))
+        assert write.result() == 4
+        sync = executor.submit(os.fsync, descriptors[writes.index(write)])
+        assert not concurrent.futures.wait([sync], 1).done, "the write's chunk is available"
         mount.kill()
         for descriptor in descriptors:
             assert get_errno(os.close, descriptor) in (errno.ENOTCONN, errno.ECONNABORTED)

@@ -66,6 +66,7 @@ def test_moved_directory_keeps_earlier_parent(variant):
             creator.kill()
             creator.wait()
         results.append(read_file("../owner", directory))
+        assert set(results) <= {new, old, "ESTALE"}
         check_outcome(set(results) <= {new, "ESTALE"}, f"""expected each read of "../owner" to give
                       {new!r} or ESTALE; after move {index + 1}, got {results}""")
         if variant != "moved-mount-point":

@@ -56,5 +56,6 @@ def test_idle_promoted_mount_refuses_rename():
         writer = reader
         results = [try_rename(reader / new / "work", reader / target / "work")
                    for _ in range(RENAME_COUNT)]
+        assert results[0] in (None, "ESTALE")
         check_outcome(results[0] is None, f"""expected the rename to succeed; after promotion
                       {index + 1}, {RENAME_COUNT} attempts gave {results}""")

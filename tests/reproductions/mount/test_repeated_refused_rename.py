@@ -1,5 +1,6 @@
 """Repeated refused renames of a moved directory on a reader."""
 
+import errno
 import os
 
 from testbed.cluster import start_cluster
@@ -19,6 +20,14 @@ for _ in range({RENAME_COUNT}):
     except OSError as error:
         print(errno.errorcode[error.errno], round(time.monotonic() - start_time, 1))
 """
+
+
+def try_read(path):
+    """A reload can fail with ESTALE beside a refused change of a name."""
+    try:
+        path.read_bytes()
+    except OSError as error:
+        assert error.errno == errno.ESTALE
 
 
 def test_each_refused_rename_stalls_reader():
@@ -42,12 +51,12 @@ def test_each_refused_rename_stalls_reader():
     read_times_s = []
     while renamer.poll() is None:
         (writer / "log").chmod(0o600 + len(read_times_s) % 2)
-        read_times_s.append(measure_call((reader / "log").read_bytes)[1])
+        read_times_s.append(measure_call(lambda: try_read(reader / "log"))[1])
     results = renamer.stdout.read().splitlines()
     slow_times_s = [round(time_s, 1) for time_s in read_times_s if time_s > MAX_READ_TIME_S]
     log_step(results, slow_times_s, len(read_times_s))
     error_names = [result.split()[0] for result in results]
-    assert len(error_names) == RENAME_COUNT
+    assert len(error_names) == RENAME_COUNT and set(error_names) <= {"EROFS", "ESTALE"}
     check_outcome(error_names[2:] == ["EROFS"] * (RENAME_COUNT - 2),
                   f"""expected EROFS at least from the third rename on; got {results}, and
                   slow reads of {slow_times_s} s""")

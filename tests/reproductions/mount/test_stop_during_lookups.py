@@ -49,6 +49,6 @@ def test_stop_waits_for_lookups_of_promotion():
         assert prober.stdout.readline() == "promoted\n"
         mount.terminate()
         status, stop_time_s = measure_call(lambda: mount.wait(100))
-        check_outcome(stop_time_s < MAX_STOP_TIME_S and status == 0, f"""expected status 0 within
-                      {MAX_STOP_TIME_S} s; after promotion {index + 1}, got {status} after
-                      {stop_time_s:.1f} s""")
+        assert status == 0
+        check_outcome(stop_time_s < MAX_STOP_TIME_S, f"""expected an exit within {MAX_STOP_TIME_S}
+                      s; after promotion {index + 1}, it took {stop_time_s:.1f} s""")
