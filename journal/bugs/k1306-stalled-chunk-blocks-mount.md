@@ -13,7 +13,7 @@ A change without a payload, such as a truncation, touches none.
 Those other chunks get no reserve meanwhile. A check of the touched chunks alone would let a mount queue 4 MiB for each chunk on full disks, and so widen K1076. The totals that bound K1075 are unchanged.
 
 **Cost.** One file that spans several chunks on full disks can now queue 1 MiB in each, as several files already could. Each waiting write repeats its search whenever a request completes, which was not measured.
-As in 0.3.0, a chunk that fails under load can take the whole queue of 32 MiB, and an append to it delays the journal.
+As in 0.3.0, a chunk that fails under load can take the whole queue of 32 MiB, and an append to it delays the journal ([K1391](k1391-outage-takes-write-queue.md)).
 
 **Tests.** Both variants of `test_stalled_chunk_blocks_write_to_other_chunk` fail without the fix. Its first version found each file's chunk by timing, and slept until the writes had probably arrived.
 It now derives the chunk from the inode number, and waits until each write is blocked on the mount. `WriteQueueTest` checks the bound for each chunk.

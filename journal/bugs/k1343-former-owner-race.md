@@ -10,6 +10,6 @@
 That ends with the first successful change of the inode's attributes: it holds the inode's lock, so no earlier check is then pending. Truncation, the clearing of set-ID bits, and `touch` of a file that its group or others may write still work.
 
 **Cost.** Until then, a former owner other than root gets `EPERM` even with `CAP_FOWNER` or `CAP_CHOWN`, which `/proc` shows for anyone in a user namespace of their own. K1131's row has that.
-By reading, a former owner outside the group can still set the times of a group-writable file to the present in that race, or clear a file's set-ID bits.
+By reading, a former owner outside the group can still set the times of a group-writable file to the present in that race, or clear a file's set-ID bits ([K1392](k1392-former-owner-remainder.md)).
 
 **Tests.** `test_former_owner_repeats_fchmod_across_promotion` fails without the fix. `test_former_owner_keeps_write_access_after_promotion` checks that the fix refuses no more.
