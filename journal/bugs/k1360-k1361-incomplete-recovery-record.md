@@ -4,13 +4,14 @@
 
 | ID | Trigger | Cause | Fix |
 | --- | --- | --- | --- |
-| K1360 | The recovery followed an earlier restore of the same backup | The summary could be a rehearsal's, so its recovered chunks were ignored with its deletions | Those chunks wait, whether or not the earlier restore is confirmed |
+| K1360 | The recovery followed an earlier restore of the same backup | The summary could be a rehearsal's, so its recovered chunks were ignored with its deletions | None: it is open |
 | K1361 | The command was killed after its commit | The file had only the summary from before, and a repetition found nothing to recover | Each `force-recover` of a volume that has had one saves the summary |
 
 A saved summary also no longer replaces one with a later forced recovery, as a command on an outdated etcd could have done.
 
 **Rejected.** Adopting such a summary's writer epochs too. The file has one for every volume, so one rehearsed recovery could stop them all.
 
-**Cost.** If a rehearsal has forced a recovery, and its file or one of its disks takes part in a real restore, the same chunks need a forced recovery there. The runbook says how to keep them apart.
+**Failed attempt for K1360.** The chunks waited whether or not the earlier restore was confirmed. A rehearsal's record then stopped a real restore for good ([K1450](k1450-rehearsed-recovery-stops-restore.md)), so that was undone.
+The two records have the same contents. Not tried: let such chunks wait without publishing them in the summaries, and offer an exit that keeps all three replicas.
 
-**Tests.** `RecoveryEvidenceTest.RecordFromAfterAnEarlierRestoreStopsTheEarlierHistory`, and the `repeated-command` variant of `test_restore_serves_history_before_forced_recovery`. Each fails without its fix.
+**Tests.** The `repeated-command` variant of `test_restore_serves_history_before_forced_recovery` fails without the fix of K1361. `RecoveryEvidenceTest.RecordFromAfterAnEarlierRestoreStopsTheEarlierHistory` is expected to fail.

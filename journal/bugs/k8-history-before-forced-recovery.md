@@ -111,5 +111,6 @@ The `no-record` variant removes them all, and is expected to fail. Members that 
 It does not cover these cases, in which some evidence is left:
 
 - Only a client knows of the recovery, or 0.3.0 ran it, and another chunk has its writer epoch ([K1310](k1310-other-chunk-hides-recovery.md)).
+- The recovery followed an earlier restore that no older disk or controller has seen ([K1360](k1360-k1361-incomplete-recovery-record.md)).
 - The credential directory has its record under other `controllers`. A cloned cluster leaves the same bytes.
 - A deletion followed an earlier restore of the same backup, and no older disk or controller has a summary [from under that restore](k1042-rehearsed-deletion-adopted.md). A rehearsal in a separate cluster leaves the same bytes, and must not withhold a live volume.

@@ -56,24 +56,6 @@ Status ChangeLedger::CheckUnticketedChanges(const std::string& subject, Duration
   return {StatusCode::kUnavailable, "a writer's open has overtaken this request"};
 }
 
-// Nothing yields to the next attempt, since a writer's request may name another volume.
-Status ChangeLedger::CheckWriterIsNotOvertaken(const std::string& subject,
-                                               Duration issue_time) const {
-  Duration latest_time{};
-  if (const auto changes = unticketed_changes_.find(subject);
-      changes != unticketed_changes_.end()) {
-    latest_time = changes->second.latest_time;
-  }
-  if (const auto account = accounts_.find(0); account != accounts_.end()) {
-    const auto& times = account->second.latest_issue_times;
-    if (const auto time = times.find(subject); time != times.end()) {
-      latest_time = std::max(latest_time, time->second);
-    }
-  }
-  if (latest_time <= issue_time) return {};
-  return {StatusCode::kUnavailable, "a later command or open has overtaken this request"};
-}
-
 Instant ChangeLedger::ComputeRetryDeadline(Duration issue_time) const {
   return context_.Now() + std::min(kMinRetryTime + 4 * (GetTermAge() - issue_time), kMaxRetryTime);
 }
@@ -135,8 +117,6 @@ Task<> ChangeLedger::ServeAttempt(proto::ChangeTicket ticket, std::string subjec
              "an earlier command delayed the request beyond its deadline"};
   } else if (is_administrator) {
     order = CheckUnticketedChanges(subject, issue_time);
-  } else {
-    order = CheckWriterIsNotOvertaken(subject, issue_time);
   }
   Outcome outcome{[order](const Responder& waiter) { waiter.SendStatus(order); }};
   if (order.ok()) outcome = co_await execute(std::move(lock));

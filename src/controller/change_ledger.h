@@ -16,9 +16,8 @@ namespace cleat {
 //
 // Each attempt carries a new ticket from this leader, and starts an execution only if
 //  - its ticket is of this term, and its caller has not yet abandoned it;
-//  - no attempt of its credential or an administrator with a later ticket has started one for the
-//    same subject;
-//  - no writer has opened the volume between the ticket and the start;
+//  - no attempt with a later ticket has started one for the same subject;
+//  - for an administrator, no writer has opened the volume between the ticket and the start;
 //  - no execution of its command is running or has a final result. It gets that result otherwise.
 // A result, refusals included, is kept until every ticket of its command has expired. A successor
 // accepts none of these tickets, and recognizes a command's new attempt by its stored effect.
@@ -75,8 +74,6 @@ class ChangeLedger {
   std::optional<Instant> GetDeadline(const proto::ChangeTicket& ticket) const;
   // Fails if RecordChange was called for `subject` after `issue_time`.
   Status CheckUnticketedChanges(const std::string& subject, Duration issue_time);
-  // Fails if an open, or an administrator's attempt, has followed `issue_time` for `subject`.
-  Status CheckWriterIsNotOvertaken(const std::string& subject, Duration issue_time) const;
   // Returns the time by which a running caller has repeated the attempt of `issue_time`.
   Instant ComputeRetryDeadline(Duration issue_time) const;
   Task<Semaphore::Permit> LockSubject(std::string subject);

@@ -66,11 +66,6 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
   const bool is_from_before_restore =
       std::ranges::count(summary.restore_versions(), restore_version) == 0;
   for (const proto::VolumeSize& volume : summary.volumes()) {
-    for (const proto::RecoveredChunks& recovery : volume.recovered_chunks()) {
-      if (recovery.min_version() >= restore_version) continue;
-      state.reported_recovered_chunks[{volume.volume_id()}][recovery.min_version()].AddSet(
-          IdSet(recovery.indexes()));
-    }
     // A later size is in the metadata, or is that of a resize which did not take effect.
     if (!is_from_before_restore && !volume.is_from_before_restore()) continue;
     if (volume.volume_id() >= restore_version || volume.size_bytes() > kMaxVolumeBytes) continue;
@@ -115,6 +110,11 @@ void RestoreVerifier::AddSummary(std::string_view bytes, uint64_t disk_version) 
   state.reported_ended_announcement_ids.AddSet(IdSet(summary.ended_announcement_ids()));
   for (const proto::VolumeSize& volume : summary.volumes()) {
     state.AddReportedRecoveryEpoch({volume.volume_id()}, volume.recovery_writer_epoch());
+    for (const proto::RecoveredChunks& recovery : volume.recovered_chunks()) {
+      if (recovery.min_version() >= restore_version) continue;
+      state.reported_recovered_chunks[{volume.volume_id()}][recovery.min_version()].AddSet(
+          IdSet(recovery.indexes()));
+    }
     const IdSet ids(volume.lost_snapshot_ids());
     if (ids != IdSet()) state.reported_lost_snapshot_ids[{volume.volume_id()}].AddSet(ids);
     for (int index = 0;
