@@ -10,7 +10,7 @@
 **Fix.** The lookup of a child process is the proof. If that fails with `ESTALE`, or is blocked, the directory gives `ESTALE`, and its next use tries again.
 A reader no longer falls back to the caller's lookup in that case. A promoted mount keeps its record of such a directory until a child has confirmed the move.
 
-**Cost.** After a promotion, one child process for each moved directory, and one for each use while its earlier parent stays locked.
+**Cost.** After a promotion, one child process for each moved directory, and one for each use while its earlier parent stays locked. Concurrent uses [share one](k1445-child-for-each-call.md).
 
 **Left (K1346).** A mount that cannot reach its mount point has no such child, and trusts the caller's lookup. These were not built:
 

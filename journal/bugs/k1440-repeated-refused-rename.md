@@ -6,6 +6,7 @@
 
 **Cause.** The caller holds the earlier parent's lock, so the child of the reload blocks and is killed. That now counts as a failed move, so the caller's lookup is not trusted.
 
-**Why it stays.** No fix was attempted. Trusting the caller after a blocked child would end it, but bring back K1346's wrong answer beside a lock that is held for over 1 s.
+**Why it stays.** No fix was built. Trusting the caller after a blocked child would end it, but bring back K1346's wrong answer beside a lock that is held for over 1 s.
+A second child that looks up only the new name would not wait for a pending lookup of the earlier one, which can move the directory back. K1346's fix is kept, since that bug was a wrong answer.
 
 **Test.** `test_each_refused_rename_stalls_reader`, an expected failure.

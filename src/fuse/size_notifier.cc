@@ -262,17 +262,24 @@ Task<bool> SizeNotifier::RunReload(InodeNumber number, const std::filesystem::pa
   co_return true;
 }
 
-// If the child cannot reach the mount point, the caller's own lookup must suffice.
 Task<bool> SizeNotifier::IsMoveBlocked(InodeNumber number) {
+  const auto start_check = [this, number] { return CheckMove(number); };
+  CoalescedCall& check = move_checks_.try_emplace(number, start_check).first->second;
+  const Status status = co_await check.Call();
+  co_return !status.ok();
+}
+
+// If the child cannot reach the mount point, the caller's own lookup must suffice.
+Task<Status> SizeNotifier::CheckMove(InodeNumber number) {
   // An ancestor may be renamed meanwhile.
   for (std::filesystem::path tried_path; FindSize(number);) {
     const std::filesystem::path path = BuildReloadPath(number).parent_path();
-    if (std::exchange(tried_path, path) == path) co_return false;
+    if (std::exchange(tried_path, path) == path) co_return Status();
     if (notifier_.IsStopped()) break;
     Result<ChildProcess> child = StartLookup(thread_, path);
     if (!child.ok() || co_await WaitForChild(*std::move(child)) == kStaleLookupExitStatus) break;
   }
-  co_return true;
+  co_return Status::FromErrno(ESTALE, "cannot confirm a directory's move");
 }
 
 Task<std::optional<int>> SizeNotifier::WaitForChild(ChildProcess child) {

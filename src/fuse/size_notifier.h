@@ -5,6 +5,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "base/coalesced_call.h"
 #include "fs/mount.h"
 #include "fuse/kernel_notifier.h"
 #include "fuse/write_drainer.h"
@@ -158,6 +159,7 @@ class SizeNotifier {
   // Calls that share `names` search each directory once. The metadata must not change meanwhile.
   std::filesystem::path BuildReloadPath(InodeNumber number, NameCache* names = nullptr) const;
   Task<bool> RunReload(InodeNumber number, const std::filesystem::path& path);
+  Task<Status> CheckMove(InodeNumber number);
   // Returns the exit status, which is kStaleLookupExitStatus if the child has to be killed.
   Task<std::optional<int>> WaitForChild(ChildProcess child);
   Task<> WaitForDeadlock(pid_t process_id);
@@ -206,6 +208,8 @@ class SizeNotifier {
   Task<> size_follower_;
   TaskGroup directory_restorers_;
   TaskGroup abandoned_children_;
+  // By directory, so that concurrent callers of IsMoveBlocked share a child.
+  std::map<InodeNumber, CoalescedCall> move_checks_;
 };
 
 }  // namespace cleat::cleatfs
