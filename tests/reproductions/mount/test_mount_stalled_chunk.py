@@ -35,10 +35,8 @@ def is_waiting_in_write(process):
             and (directory / "wchan").read_text() == "request_wait_answer")
 
 
-@pytest.mark.parametrize("variant", ["overwrite", "append"])
-def test_stalled_chunk_blocks_write_to_other_chunk(variant):
-    """K1306: two replicas of an idle chunk are paused, and three processes write 1 MiB each to it.
-    Another writes 256 KiB to the first chunk. Control: no replica is paused."""
+def check_write_beside_stalled_chunk(stalled_offset, healthy_offset):
+    """Each file has 1 MiB, so a write at that offset is an append."""
     cluster = start_cluster("--controllers", 1, "--chunkservers", 6, "--log-size", "16MiB")
     create_file_system(cluster, f"{10 * CHUNK_COUNT}GiB")
     path, _ = start_mount(cluster, "writer")
@@ -55,13 +53,24 @@ def test_stalled_chunk_blocks_write_to_other_chunk(variant):
                          if len(names - replicas[0]) >= 2)
     paused_names = [] if IS_CONTROL else sorted(replicas[stalled_index] - replicas[0])[:2]
     pause_processes([cluster.get_pid(name) for name in paused_names])
-    stalled_writers = [start_python(WRITER_SOURCE, file, MIB, 0)
+    stalled_writers = [start_python(WRITER_SOURCE, file, MIB, stalled_offset)
                        for file in files_by_chunk[stalled_index]]
     assert len(stalled_writers) == STALLED_WRITE_COUNT
     # The mount receives requests in order, so these precede the next write.
     assert IS_CONTROL or poll_until(lambda: all(map(is_waiting_in_write, stalled_writers)), 60)
-    offset = MIB if variant == "append" else 0
-    writer = start_python(WRITER_SOURCE, files_by_chunk[0][0], 256 * KIB, offset)
+    writer = start_python(WRITER_SOURCE, files_by_chunk[0][0], 256 * KIB, healthy_offset)
     check_outcome(has_returned(writer, 12) and writer.stdout.readline() == "ok\n",
                   "expected the write to the healthy chunk to return within 12 s")
     assert IS_CONTROL or not any(map(has_returned, stalled_writers))
+
+
+@pytest.mark.parametrize("variant", ["overwrite", "append"])
+def test_stalled_chunk_blocks_write_to_other_chunk(variant):
+    """K1306: two replicas of an idle chunk are paused, and three processes write 1 MiB each to it.
+    Another writes 256 KiB to the first chunk. Control: no replica is paused."""
+    check_write_beside_stalled_chunk(0, MIB if variant == "append" else 0)
+
+
+def test_stalled_append_blocks_append_to_other_chunk():
+    """K1391: as above, but all writes are appends. Control: no replica is paused."""
+    check_write_beside_stalled_chunk(MIB, MIB)
