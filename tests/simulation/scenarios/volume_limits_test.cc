@@ -204,6 +204,59 @@ TEST_F(VolumeLimitsTest, OnlyTheLargestRequestsWaitForTheDebtOfOne) {
   EXPECT_TRUE(read.IsDone());
 }
 
+// K1430. The small writes are admitted while the second large one waits for the first one's debt.
+TEST_F(VolumeLimitsTest, ReleaseOfHeldWritesDelaysNoReader) {
+  loops.clear();
+  SetLimits({.iops = 200, .bytes_per_second = kMiB});
+  simulation.RunFor(2s);
+  Volume& writer = *handles.front();
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write(0, Buffer::CopyFrom("x")))));
+  simulation.RunFor(1s);  // The handle learns of the limits.
+  const Buffer large_data = Buffer::CopyFrom(std::string(9 * kMiB, 'x'));
+  const Buffer small_data = Buffer::CopyFrom(std::string(4 * kKiB, 'x'));
+  for (const uint64_t offset : {32 * kMiB, 16 * kMiB, 0 * kMiB}) {
+    std::ignore = writer.Write(offset, large_data, kNoTimeout);
+  }
+  Task<Status> last_write;
+  for (uint64_t index = 0; index < 8000; ++index) {
+    last_write = writer.Write(index % 2000 * small_data.size(), small_data, kNoTimeout);
+  }
+  const Duration deadline = simulation.GetTime() + 150s;
+  while (!last_write.IsDone()) {
+    ASSERT_LT(simulation.GetTime(), deadline);
+    ASSERT_TRUE(IsOk(cluster->RunTask(handles.back()->Read({kGiB, 256 * kKiB}, 3s)).status()));
+    simulation.RunFor(1s);
+  }
+  EXPECT_TRUE(IsOk(cluster->RunTask(std::move(last_write))));
+}
+
+// K1431. The writes are admitted while the primary receives none of them.
+TEST_F(VolumeLimitsTest, DISABLED_WritesFromAnOutageDelayNoReader) {
+  loops.clear();
+  SetLimits({.iops = 100, .bytes_per_second = kMiB});
+  simulation.RunFor(2s);
+  Volume& writer = *handles.front();
+  const Buffer data = Buffer::CopyFrom(std::string(4 * kKiB, 'x'));
+  ASSERT_TRUE(IsOk(cluster->RunTask(writer.Write(0, data))));
+  simulation.RunFor(1s);  // The handle learns of the limits.
+  cluster->SetMessageFilter([](const NetworkPort&, const NetworkPort&, const Message& message) {
+    return MatchMessage(message, kWrite) ? FilterAction::kDrop : FilterAction::kDeliver;
+  });
+  for (uint64_t index = 0; index < 8000; ++index) {
+    std::ignore = writer.Write(2 * index * data.size(), data, kNoTimeout);
+  }
+  simulation.RunFor(30s);
+  cluster->SetMessageFilter(nullptr);
+  Duration max_latency{};
+  for (int index = 0; index < 20; ++index) {
+    const Duration start_time = simulation.GetTime();
+    ASSERT_TRUE(IsOk(cluster->RunTask(handles.back()->Read({kGiB, 256 * kKiB}, 200s)).status()));
+    max_latency = std::max(max_latency, simulation.GetTime() - start_time);
+    simulation.RunFor(1s);
+  }
+  EXPECT_LT(max_latency / 1ms, 15'000) << "the read waited for the writer's backlog";
+}
+
 // K1292. The idle writer does not know of the new limit, so its writes are not charged.
 TEST_F(VolumeLimitsTest, RefusedWriteCompletesBesideReadersAtTheLimit) {
   loops.clear();
