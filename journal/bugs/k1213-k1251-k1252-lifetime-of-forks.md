@@ -22,6 +22,6 @@
 Epochs 8 and 9 each added a fork, and those of 6 and 8 were combined. Neither excluded the floor, but their combination did, with the earlier one's checkpoint of 186. No disk was rolled back.
 
 No fix was attempted. Another choice of the pair only moves the case, since each combination excludes something. `CopyOfAnUnservedEpochIsKept` is expected to fail: its trace has the same combination and refusal, and it depends on no seed of a search.
-Its first version passed after unrelated changes, because extra epochs made another pair the closest. It now keeps the earlier forks 16 epochs apart, and failed with each of 24 start times.
+Its first version passed after unrelated changes, because extra epochs made another pair the closest. It now keeps the earlier forks 16 epochs apart, and failed with each of 24 start times. It counts as the expected failure only if the write times out after a member has refused its start for another history.
 
 **Leads of that test, by reading and not reproduced.** A member that is upgraded during an outage may be refused as a witness's partner, since K1210's fix takes an unserved sealed epoch as stable. An idle chunk's copy may begin again after both its source and its receiver restart.

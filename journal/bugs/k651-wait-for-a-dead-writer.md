@@ -60,4 +60,7 @@ Or B could keep its log position in shared memory, which survives the crash of a
 
 **In the simulator.** With the fix of [K1292](k1292-readers-starve-limited-writer.md), which moves the seeds that set a limit, seed 78 of `--faults snapshots` reached the case of a cut.
 Only the primary had records 59 to 62, the last of them a cut. It crashed with one backup, and was then cut off. The merge waited for it, as `GapBeforeTheCutNeedsTheThirdMember` requires.
-The simulator's check with one impaired node demanded progress even then. It now accepts a timeout only if a merge has refused for this reason during the check, and requires progress after the node's return.
+The simulator's check with one impaired node demanded progress even then. Its first replacement accepted any timeout once any merge had refused for this reason, and so left the other chunks unchecked. An independent review (model-run) found that.
+It now excludes only the chunks whose primaries still report that they lack records, and only if no merge had another cause for that report. It checks all others with the node impaired, and every chunk after its return.
+The first replacement also did not restart a node that had been killed, as seed 3669 showed. Of the seeds 201 to 4,200, two excluded a chunk.
+The primary's refusal is still the evidence that the cut has passed the write. Fixed cases such as `RepeatedWritePrecedesTheCut` check that it is not refused without cause.

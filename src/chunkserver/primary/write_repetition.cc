@@ -58,6 +58,7 @@ Status WriteRepetition::SequenceWrites(const MergedLog& log) {
   };
   if (gap_seq_ && (std::ranges::any_of(extension.refusals, is_fenced) ||
                    HasDependentRecord(headers, extension.records))) {
+    CLEAT_COVER("merge_lacked_preceding_write");
     witness_.lacks_records = true;
     return {StatusCode::kStaleEpoch, "the merged log lacks a write that precedes its records"};
   }

@@ -323,6 +323,7 @@ std::string Cluster::DescribeRecord(const ChunkRecord& record) {
 
 FilterAction Cluster::FilterMessage(const NetworkPort& from, const NetworkPort& to,
                                     const Message& message) {
+  if (message_observer_) message_observer_(message);
   if (spdlog::should_log(spdlog::level::trace)) {
     spdlog::trace("{} -> {}: {}", from.machine, to.machine, DescribeMessage(message));
   }

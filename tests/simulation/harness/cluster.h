@@ -110,6 +110,11 @@ class Cluster {
   // Applies after the monitor has seen the message. Null removes it.
   void SetMessageFilter(MessageFilter filter) { filter_ = std::move(filter); }
 
+  // `observer` sees each message that is sent. Null removes it.
+  void SetMessageObserver(Callback<void(const Message&)> observer) {
+    message_observer_ = std::move(observer);
+  }
+
   // `observer` runs once for each forced recovery, when the survivor has made its seal durable.
   // Without one, the monitors accept no loss.
   void SetForcedRecoveryObserver(Callback<void(const ChunkRecord&, Node& survivor)> observer) {
@@ -171,6 +176,7 @@ class Cluster {
   Administrator* administrator_ = nullptr;
   uint64_t chunkserver_process_count_ = 0;
   MessageFilter filter_;
+  Callback<void(const Message&)> message_observer_;
   Callback<void(const ChunkRecord&, Node&)> forced_recovery_observer_;
   std::map<ChunkId, ChunkRecord> unsealed_forced_records_;
   std::multiset<VolumeId> force_recovered_volumes_;

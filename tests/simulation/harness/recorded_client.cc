@@ -72,9 +72,16 @@ Task<Status> RecordedClient::Retry(RequestId id, Duration timeout) {
   co_return RecordOutcome(id, co_await handle_->Retry(id, timeout));
 }
 
-Task<Status> RecordedClient::ResolveWrites(Duration timeout) {
-  while (!unresolved_writes_.empty()) {
-    const RequestId id = unresolved_writes_.begin()->first;
+Task<Status> RecordedClient::ResolveWrites(Duration timeout, std::set<uint64_t> excluded_chunks) {
+  const auto is_included = [&](const auto& entry) {
+    return std::ranges::none_of(volume_.layout.SplitByChunk(entry.second.span), [&](CellSpan part) {
+      return excluded_chunks.contains(volume_.layout.GetChunkIndex(part.begin));
+    });
+  };
+  while (true) {
+    const auto write = std::ranges::find_if(unresolved_writes_, is_included);
+    if (write == unresolved_writes_.end()) break;
+    const RequestId id = write->first;
     const Status status = co_await Retry(id, timeout);
     if (unresolved_writes_.contains(id)) co_return status.WithContext(fmt::format("write {}", id));
   }
@@ -85,13 +92,19 @@ Task<Status> RecordedClient::Read(CellSpan span, Duration timeout) {
   co_return (co_await ReadAndCheck(span, timeout)).status();
 }
 
-Task<Result<std::vector<std::string>>> RecordedClient::ReadAll(Duration timeout) {
+Task<Result<std::vector<std::string>>> RecordedClient::ReadAll(Duration timeout,
+                                                               std::set<uint64_t> excluded_chunks) {
+  const auto is_excluded = [&](size_t cell) {
+    return excluded_chunks.contains(volume_.layout.GetChunkIndex(cell));
+  };
   std::vector<std::string> contents;
   for (const CellSpan region : volume_.layout.GetRegions()) {
     std::string& bytes = contents.emplace_back();
     for (CellSpan span = {region.begin, region.begin}; span.end < region.end;) {
       span = {span.end, span.end + 1};
-      while (span.end < region.end && volume_.layout.GetRange(span).length < kMaxReadAllBytes) {
+      if (is_excluded(span.begin)) continue;
+      while (span.end < region.end && !is_excluded(span.end) &&
+             volume_.layout.GetRange(span).length < kMaxReadAllBytes) {
         ++span.end;
       }
       CLEAT_CO_ASSIGN_OR_RETURN(const Buffer data, co_await ReadAndCheck(span, timeout));

@@ -56,10 +56,12 @@ class RecordedClient {
   Task<Status> Discard(CellSpan span, Duration timeout = kDefaultRequestTimeout);
   Task<Status> Retry(RequestId id, Duration timeout = kDefaultRequestTimeout);
   // Retries every write whose outcome is unknown, until one stays unknown.
-  Task<Status> ResolveWrites(Duration timeout);
+  // Omits those that touch one of `excluded_chunks`.
+  Task<Status> ResolveWrites(Duration timeout, std::set<uint64_t> excluded_chunks = {});
   Task<Status> Read(CellSpan span, Duration timeout = kDefaultRequestTimeout);
-  // Reads every cell, and returns the contents of each region.
-  Task<Result<std::vector<std::string>>> ReadAll(Duration timeout = kDefaultRequestTimeout);
+  // Reads every cell, and returns the contents of each region. Omits `excluded_chunks`.
+  Task<Result<std::vector<std::string>>> ReadAll(Duration timeout = kDefaultRequestTimeout,
+                                                 std::set<uint64_t> excluded_chunks = {});
 
   bool IsFenced() const { return is_fenced_; }
   size_t GetUnresolvedCount() const { return unresolved_writes_.size(); }

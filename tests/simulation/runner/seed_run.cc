@@ -5,9 +5,11 @@
 #include <regex>
 
 #include "base/test_hooks.h"
+#include "rpc/heartbeat_methods.h"
 #include "simulation/checks/drive_audit.h"
 #include "simulation/checks/space_audit.h"
 #include "simulation/harness/clone_workload.h"
+#include "simulation/harness/message_decoding.h"
 #include "simulation/harness/simulation_log.h"
 #include "simulation/runner/lagging_survivor.h"
 #include "simulation/runner/seed_plan.h"
@@ -20,6 +22,7 @@ constexpr Duration kProgressTimeout = 60s;
 constexpr Duration kVerificationTimeout = 20s;
 constexpr Duration kHealthTimeout = 120s;
 constexpr Duration kRemainingDataTimeout = 15s;
+constexpr Duration kHeartbeatObservationTime = 5s;
 constexpr double kMaxClockDrift = 0.02;  // Any two clocks stay within the drift margin of 5%.
 constexpr int kMaxVerifyRepairs = 64;
 
@@ -422,25 +425,57 @@ class SeedRun {
     return CheckProgressOf(final_writer_ ? final_writer_ : workload_->FindWriter());
   }
 
+  // M5, K651. Only the third member is a witness for an unanswered write that a cut or a cancelling
+  // discard has passed. Every chunk that does not wait for that reason must make progress.
   Status CheckProgressWithImpairedNode() {
-    const auto count_unordered_merges = [] {
-      const auto& counts = GetTestHooks().coverage_counts;
-      const auto entry = counts.find("merge_could_not_order_unanswered_write");
-      return entry == counts.end() ? 0 : entry->second;
+    const auto& counts = GetTestHooks().coverage_counts;
+    const auto was_reached = [&counts, initial_counts = counts](std::string_view path) {
+      return counts.contains(path) &&
+             (!initial_counts.contains(path) || counts.at(path) > initial_counts.at(path));
     };
-    const uint64_t initial_count = count_unordered_merges();
+    // The other causes of WitnessRequest.lacks_acknowledged_records.
+    constexpr std::array kOtherPaths = {"merge_lacked_acknowledged_record",
+                                        "merge_had_unreadable_record",
+                                        "merge_lacked_preceding_write"};
     ImpairNode(*faults_, faults_->DrawChunkserver());
-    const Status status = CheckProgress();
-    faults_->RepairAll();
-    // M5, K651. Only the third member is a witness for an unanswered write that a cut has passed.
-    if (status.code() == StatusCode::kTimeout && count_unordered_merges() > initial_count) {
-      return CheckProgress().WithContext("no progress after the third member's return");
+    Status status = CheckProgress();
+    std::set<uint64_t> waiting_chunks;
+    if (status.code() == StatusCode::kTimeout &&
+        (snapshots_ || counts.contains("client_write_cancelled_for_discard")) &&
+        was_reached("merge_could_not_order_unanswered_write") &&
+        std::ranges::none_of(kOtherPaths, was_reached)) {
+      waiting_chunks = ListChunksAwaitingThirdMember();
     }
-    return status.WithContext("no progress with one node impaired");
+    if (!waiting_chunks.empty()) {
+      CLEAT_COVER("progress_check_excluded_chunk");
+      status = CheckProgressOf(final_writer_, waiting_chunks);
+    }
+    faults_->RepairAll();
+    CLEAT_RETURN_IF_ERROR(status.WithContext("no progress with one node impaired"));
+    if (waiting_chunks.empty()) return {};
+    RestartServers();
+    return CheckProgress().WithContext("no progress after the third member's return");
+  }
+
+  // Returns the chunks whose primaries report that no writer can be their merge's witness.
+  std::set<uint64_t> ListChunksAwaitingThirdMember() {
+    std::set<uint64_t> chunk_indexes;
+    cluster_.SetMessageObserver([&](const Message& message) {
+      const auto heartbeat = MatchMessage(message, kHeartbeat);
+      if (!heartbeat) return;
+      for (const proto::WitnessRequest& request : heartbeat->body.stats().witness_requests()) {
+        if (request.volume_id() == volume_->id.value && request.lacks_acknowledged_records()) {
+          chunk_indexes.insert(request.chunk_index());
+        }
+      }
+    });
+    RunFor(kHeartbeatObservationTime);
+    cluster_.SetMessageObserver(nullptr);
+    return chunk_indexes;
   }
 
   // Opens a new writer if `writer` is null.
-  Status CheckProgressOf(RecordedClient* writer) {
+  Status CheckProgressOf(RecordedClient* writer, const std::set<uint64_t>& excluded_chunks = {}) {
     // Each earlier writer, forced recovery or restore can fence one attempt. So can the forced
     // recovery of each chunk that is still to come.
     const size_t max_retry_count =
@@ -460,8 +495,8 @@ class SeedRun {
         return {StatusCode::kFenced, "writer epoch {} was fenced before a later one existed",
                 fenced_epoch};
       }
-      if (status.ok()) status = ReadEveryRegion(*writer);
-      if (status.ok()) status = WriteToEveryRegion(*writer);
+      if (status.ok()) status = ReadEveryRegion(*writer, excluded_chunks);
+      if (status.ok()) status = WriteToEveryRegion(*writer, excluded_chunks);
       // A writer whose opening was delayed by a fault may still fence this one.
       if (status.code() != StatusCode::kFenced || retry_count == max_retry_count) {
         final_writer_ = writer;
@@ -471,18 +506,21 @@ class SeedRun {
     }
   }
 
-  Status ReadEveryRegion(RecordedClient& client) {
-    const Status status = cluster_.RunTask(client.ReadAll(kProgressTimeout)).status();
+  Status ReadEveryRegion(RecordedClient& client, const std::set<uint64_t>& excluded_chunks = {}) {
+    const Status status =
+        cluster_.RunTask(client.ReadAll(kProgressTimeout, excluded_chunks)).status();
     // Bit rot may have no good copy within reach until every replica has caught up.
     return status.code() == StatusCode::kCorruptData ? Status() : status;
   }
 
-  Status WriteToEveryRegion(RecordedClient& writer) {
+  Status WriteToEveryRegion(RecordedClient& writer,
+                            const std::set<uint64_t>& excluded_chunks = {}) {
     for (const CellSpan region : volume_->layout.GetRegions()) {
       const size_t cell = random_.DrawInteger(region.begin, region.end - 1);
+      if (excluded_chunks.contains(volume_->layout.GetChunkIndex(cell))) continue;
       std::ignore = writer.Write({cell, cell + 1});
     }
-    return RetryWhileFull([&] { return writer.ResolveWrites(kProgressTimeout); });
+    return RetryWhileFull([&] { return writer.ResolveWrites(kProgressTimeout, excluded_chunks); });
   }
 
   // A store notices free space, and a full node loses its primaries, only after a while.

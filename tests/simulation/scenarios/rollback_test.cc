@@ -1,5 +1,6 @@
 // M5: a rollback removes a committed write whose acknowledgment has not reached the writer.
 
+#include "base/test_hooks.h"
 #include "chunkserver/catch_up/peer_service.h"
 #include "chunkserver/peer_messages.h"
 #include "rpc/client_messages.h"
@@ -832,7 +833,13 @@ TEST_F(CopyAfterSeveralForksTest, DISABLED_CopyOfAnUnservedEpochIsKept) {
   simulation.RunFor(100ms);
   AddForkAfterCopy();
   ASSERT_LT(GetEpoch(), fork_epoch + kMinEpochGap);
-  EXPECT_TRUE(IsOk(WriteThroughLaggingMember())) << "the intact member was taken for diverged";
+  uint64_t& refusal_count =
+      GetTestHooks().coverage_counts["replica_of_other_history_refused_start"];
+  refusal_count = 0;
+  const Status status = WriteThroughLaggingMember();
+  ASSERT_TRUE(status.ok() || (status.code() == StatusCode::kTimeout && refusal_count > 0))
+      << "the write failed for another cause: " << status.message();
+  EXPECT_TRUE(IsOk(status)) << "the intact member was taken for diverged";
 }
 
 // K1093. The copied cut has the seq of a write that its epoch has voided. A rollback to before the
