@@ -7,12 +7,15 @@ In one of two runs, `volume clone` gave a running member an empty replica, which
 
 **Cause.** A chunkserver tries the controllers in turn, for 1 s each. K1193's fix allowed for that only in `node remove`, `node replace-disk` and the status. All other commands stopped waiting after 2.5 s.
 
-**Fix.** One rule for all of them: `IsDiscoveringNodes` holds while any node `MayBeSearchingForLeader`.
+**Fix.** Creations, resizes and clones also wait while any node `MayBeSearchingForLeader`.
 
-**Cost.** For 10 s after an election, instead of 2.5 s, these commands wait for a stopped node that has no running peer, and for one that reaches its peers but no controller. Opens, routes, failovers and the status do not wait.
-`ChangesOfLeaderDoNotExtendAnExpiredLease` read its epochs from a description of the volume, which now waits there. It reads them from the routes, at the same times.
+**Cost.** For 10 s after an election, instead of 2.5 s, they wait for a stopped node that has no running peer, and for one that reaches its peers but no controller.
 
-**What remains, by reading.** A stopping chunkserver trusts a new leader's count of dependent chunks after 3 s (`kNodeDiscoveryDuration`), although its peers may still be searching.
+**K1453, a regression of the first version,** was found by an independent test of the controller's fixes (model-run). That version made every report-dependent request wait, queries too.
+Beside a stopped spare and an election of 6 s, `volume info`, `node list` and `mkfs` then exceeded their 15 s. Only placements wait now. `StoppedNodeWithoutPeersDelaysQueriesOnlyBriefly` fails with the first version.
+
+**What remains.** After 2.5 s, `node list` shows a node that still searches as down. By reading, `snapshot create` then ignores its full disk, and `node drain` counts too few racks.
+A stopping chunkserver trusts a new leader's count of dependent chunks after 3 s (`kNodeDiscoveryDuration`), although its peers may still be searching.
 Raising that to 10 s would delay every stop after an election. The leader would have to say in its response that it is still waiting, which was not built.
 
 **Test.** `NodeDiscoveryTest.CreationWaitsForNodeThatFindsTheLeaderSlowly` fails without the fix.

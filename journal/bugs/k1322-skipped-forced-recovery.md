@@ -10,6 +10,9 @@
 
 **Rejected.** A refusal by the controller needs the first plan's version in the request, to tell a repeated request from a skipped chunk. Both responses already have that evidence.
 
-**Cost.** A controller of 0.3.0 sends no summary. If its response is lost, the command fails although the recovery took place; the message leads to the status.
+**Cost.** A controller of 0.3.0 sends no summary. If its response is lost, the command fails, and says that the outcome is unknown.
+The first version said "not recovered" then (K1454), as an independent test of the commands' fixes (model-run) showed. That test needs a build of 0.3.0, and is not in the repository. It passes now.
+
+**Limit, by reading.** If a leader dies between a recovery's volume record and its chunk's record, and the repeated request skips that chunk, the command still lists it as recovered.
 
 **Test.** `test_forced_recovery_reports_success_without_effect` fails without the fix.

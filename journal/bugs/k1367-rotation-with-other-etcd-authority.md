@@ -9,4 +9,7 @@ Each controller lost etcd within about 6 s, and after the third, none led.
 
 **Fix.** It checks the origin of each credential that it replaces, and refuses before it writes. The manual has the step that installs the new etcd authority. There is no cost.
 
+**K1452, a regression of the first version,** was found by an independent test of the commands' fixes (model-run). The check included the directory ID. A rotated etcd credential keeps the ID that a replacement directory had at first,
+so `rotate` refused that directory's own credential. For etcd's authority, the signature now suffices. The test below has that rotation, and fails with the first version.
+
 **Test.** `test_replacement_directory_keeps_a_controllers_etcd_credential` fails without the fix.

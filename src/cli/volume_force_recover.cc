@@ -131,6 +131,11 @@ Status ForceRecover(const GlobalOptions& global, const ForceRecoverOptions& opti
   const std::vector<uint64_t> skipped_indexes = UpdatePlan(executed, plan);
   if (!plan.chunks().empty()) PrintPlan(global, plan, /*is_forced=*/true);
   if (skipped_indexes.empty()) return {};
+  if (executed.cluster_summary().empty()) {  // A controller of release 0.3.0 sends none.
+    return {StatusCode::kConflict,
+            "the outcome is unknown for these chunks: {}; see `cleat status`",
+            fmt::join(skipped_indexes, ", ")};
+  }
   return {StatusCode::kConflict,
           "these chunks were not recovered, because a member's state has changed: {}; see `cleat "
           "status`, and repeat the command if they still need it",

@@ -168,6 +168,7 @@ def test_replacement_directory_keeps_a_controllers_etcd_credential(directory):
     files = {path: path.read_bytes() for path in bundle.iterdir()}
     assert "etcd would refuse" in get_error("credentials", "rotate", "--dir", own, bundle)
     assert {path: path.read_bytes() for path in bundle.iterdir()} == files
+    get_report("credentials", "rotate", "--dir", own, own / "controller-1")  # K1452
     for path in (own / "controller-1").glob("etcd-*"):
         shutil.copy(path, bundle)
     get_report("credentials", "rotate", "--dir", own, bundle)

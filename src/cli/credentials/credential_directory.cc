@@ -129,8 +129,9 @@ Status CredentialDirectory::CheckOwnsCredential(const BundleFiles& files,
       std::error_code error;
       return fs::equivalent(credential.parent_path() / "..", parent, error);
     };
-    if (authority != path_ / files.authority || has_bundle(path_) ||
-        has_bundle(GetChunkserverDirectory())) {
+    // No two directories share an etcd authority, so its signature suffices.
+    if (files.authority == kEtcdFiles.authority || authority != path_ / files.authority ||
+        has_bundle(path_) || has_bundle(GetChunkserverDirectory())) {
       return {};
     }
     CLEAT_ASSIGN_OR_RETURN(const uint64_t id, ReadId());

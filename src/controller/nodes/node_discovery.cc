@@ -19,7 +19,6 @@ bool IsDiscoveringNodes(const LeaderContext& context) {
   return std::ranges::any_of(context.state.GetNodes(), [&](const NodeState* node) {
     if (node->IsRemoved()) return false;
     if (node->is_up) return !node->session.has_complete_report;
-    if (MayBeSearchingForLeader(context, *node)) return true;
     // A heartbeat that a peer relays has a report, and does not mark the node up.
     return term_age < kFirstHeartbeatTimeout &&
            !(node->session.has_complete_report && node->session.was_up);
@@ -48,7 +47,13 @@ bool MayBeSearchingForLeader(const LeaderContext& context, const NodeState& node
 }
 
 Task<> WaitForNodeDiscovery(const LeaderContext& context) {
-  while (IsDiscoveringNodes(context)) co_await Sleep(context.runtime.clock, kDiscoveryPollInterval);
+  const auto is_searching = [&](const NodeState* node) {
+    return !node->is_up && MayBeSearchingForLeader(context, *node);
+  };
+  while (IsDiscoveringNodes(context) ||
+         std::ranges::any_of(context.state.GetNodes(), is_searching)) {
+    co_await Sleep(context.runtime.clock, kDiscoveryPollInterval);
+  }
 }
 
 }  // namespace cleat

@@ -10,9 +10,9 @@ bool IsDiscoveringNodes(const LeaderContext& context);
 // Fails with kUnavailable while IsDiscoveringNodes is true.
 Status CheckNodesAreDiscovered(const LeaderContext& context);
 // Whether `node` counts as down, but may run and still be searching for this new leader. Beside
-// controllers that do not answer, that takes several seconds.
+// controllers that do not answer, that can outlast IsDiscoveringNodes.
 bool MayBeSearchingForLeader(const LeaderContext& context, const NodeState& node);
-// Completes once IsDiscoveringNodes is false.
+// For placements. Completes once IsDiscoveringNodes is false, and no node MayBeSearchingForLeader.
 Task<> WaitForNodeDiscovery(const LeaderContext& context);
 
 }  // namespace cleat

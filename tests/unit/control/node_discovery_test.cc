@@ -94,12 +94,24 @@ TEST_F(NodeDiscoveryTest, NodeThatFindsTheLeaderSlowlyIsNotDeclaredLost) {
 // K1320.
 TEST_F(NodeDiscoveryTest, CreationWaitsForNodeThatFindsTheLeaderSlowly) {
   ElectLeaderWithLateNode("node0", /*delay=*/6s);
-  EXPECT_EQ(DescribeNode("node0").state(), "up");
   proto::CreateVolumeRequest creation;
   creation.set_name("new");
   creation.set_size_bytes(kChunkBytes);
   creation.set_request_token(1);
   EXPECT_TRUE(Call(kCreateVolume, creation).ok());
+}
+
+// K1453.
+TEST_F(NodeDiscoveryTest, StoppedNodeWithoutPeersDelaysQueriesOnlyBriefly) {
+  TestNode& spare = AddNode("spare", "spare");
+  StartNode(spare);
+  simulation_.RunFor(2s);
+  spare.machine->LosePower();
+  simulation_.RunFor(5s);
+  RestartControllers();
+  const Duration start_time = simulation_.GetTime();
+  DescribeVolume();
+  EXPECT_LT(simulation_.GetTime() - start_time, 3s);
 }
 
 TEST_F(NodeDiscoveryTest, DiskOfNodeThatNoPeerHearsIsReplacedSoon) {

@@ -5,7 +5,6 @@
 #include "controller/metadata/metadata_keys.h"
 #include "rpc/heartbeat_methods.h"
 #include "rpc/metadata.pb.h"
-#include "rpc/routing_methods.h"
 #include "rpc/startup_relay.h"
 #include "unit/control/test_cluster.h"
 
@@ -30,9 +29,6 @@ TEST_F(PartialPartitionTest, PrimaryThatGetsNoHeartbeatResponseIsReplaced) {
 
 TEST_F(PartialPartitionTest, ChangesOfLeaderDoNotExtendAnExpiredLease) {
   StartWithVolume(3, 3);
-  // A description of the volume would wait for the isolated node's report.
-  proto::GetRoutesRequest request;
-  request.set_volume_id(DescribeVolume().volume().volume_id());
   Isolate(GetPrimary().name, /*from_controllers=*/true, /*from_nodes=*/false);
   for (int count = 1; count <= 5; ++count) {
     TestController& leader = GetLeader();
@@ -41,7 +37,7 @@ TEST_F(PartialPartitionTest, ChangesOfLeaderDoNotExtendAnExpiredLease) {
     StartController(&leader - controllers_.data());
     simulation_.RunFor(2700ms);
     // The lease lasts for 8.5 to 9.5 s after the partition.
-    EXPECT_EQ(Call(kGetRoutes, request)->chunks(0).epoch(), count <= 3 ? 1 : 2) << count;
+    EXPECT_EQ(DescribeFirstChunk().epoch(), count <= 3 ? 1 : 2) << count;
   }
 }
 
