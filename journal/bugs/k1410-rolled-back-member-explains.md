@@ -9,6 +9,9 @@ The verification gives such a member a new replica with a version from after the
 
 **Fix.** Before it does, the verification marks the replicas that only the earlier record explains as superseded. If the leader changes before their node's record has that, they are still retained, which is safe.
 
+It does so only if two members hold their replicas. An independent test of this fix (model-run) noted that the marked replica could otherwise be the last copy, if all three members were rolled back.
+Its four attempts did not reach that case, because the rollbacks were detected first, so the condition has no test.
+
 **Wrong guess.** That the forced merge in that seed had skipped `SupersedeExplainedReplicas`.
 
 **Cost.** None.

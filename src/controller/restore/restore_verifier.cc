@@ -296,13 +296,19 @@ bool RestoreVerifier::VerifyChunk(ChunkState& chunk) {
     return false;
   }
   if (!record.HasSameMembers(chunk.record)) CLEAT_COVER("restored_members_were_stale");
+  // Without a quorum of holders, an earlier member's replica may be the last copy of a write.
+  const bool is_held_by_quorum =
+      std::ranges::count_if(
+          std::span(record.replicas).first(kReplicaCount), [&](const ReplicaRecord& member) {
+            return member.node && CheckReport(record.chunk, member) == ReplicaReport::kHeld;
+          }) >= static_cast<ptrdiff_t>(kQuorumSize);
   // A shard creates a replica only for a version above its own, which may have risen since.
   for (ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {
     if (CheckReport(record.chunk, member) != ReplicaReport::kNeverCreated) continue;
     CLEAT_COVER("verification_added_empty_members");
     const ChunkRecord old_record = record;
     member = {.id = {context_.GenerateId()}, .node = member.node, .disk = member.disk};
-    KeepReplicasExplained(context_.state, old_record, record);
+    if (is_held_by_quorum) KeepReplicasExplained(context_.state, old_record, record);
   }
   // As if the disk had got a new ID at its registration (M3).
   for (ReplicaRecord& member : std::span(record.replicas).first(kReplicaCount)) {
