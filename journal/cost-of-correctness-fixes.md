@@ -121,3 +121,15 @@ No cost is resolved. The file daemon, and the runs at 24,000 writes/s, were not 
 
 An earlier set of four runs each was disturbed by the host. Its p50 was 126, 154, 246 and 125 µs for `c03c3123`, whose virtual CPUs waited 5, 4, 57 and 20 s.
 For `a5d4592b` it was 6,062, 4,522, 330 and 130 µs, with waits of 143, 91, 26 and 0 s. In the table's runs, no wait exceeded 0.3 s.
+
+The same commands ran again after the fixes of K1124, K1292, K1306 and K1430, without a volume limit. No read was wrong, and no request failed. In the first pair, the virtual CPUs waited 4 to 6 s for the host.
+
+| Measure | `c03c3123` | `879419fd` |
+| --- | --- | --- |
+| Small writes in the mix: p50, µs | 188, 167, 141 | 179, 159, 137 |
+| p99, µs | 631, 524, 465 | 545, 498, 432 |
+| 16 KiB writes/s at depth 64 | 38,179, 44,936, 48,946 | 42,128, 51,135, 46,114 |
+| Mount: 512 MiB with `bs=1M conv=fsync`, GB/s | 1.9, 2.2, 2.0 | 2.3, 1.7, 2.1 |
+| Mount: 5,000 appends with `bs=8k oflag=dsync`, MB/s | 29.2, 34.4, 35.0 | 31.9, 35.1, 34.2 |
+
+No cost is resolved. A sync costs nothing on tmpfs, so this does not measure the additional one of K1124. The mount wrote zeros here.

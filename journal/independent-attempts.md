@@ -53,8 +53,26 @@ The files in `bugs/` have what they found. This one has what held. Their scripts
 
 Not tried: the systemd units, the databases other than SQLite, and clients of 0.3.0 beside new ones.
 
+## The fixes of those finds
+
+Three further independent tests (model-run) tried the fixes, up to `b21cb70e`. Ten of their thirteen finds were regressions.
+
+| Subject | Attempt | Result |
+| --- | --- | --- |
+| K1124, K1261 | 17 runs against a model, with about 640 crashes, on full ext4, XFS and btrfs. 16 copies from damaged sources | Held. K1260's read error was not tried |
+| K1292 | 15,000 overlapping writes through changes of the limit and 23 kills, and ten scenarios of latency | K1430, K1431 |
+| K1306, K1340, K1342, K1344, K1347 | 17,663 operations beside paused chunkservers, full clusters, and 15 promotions with deleted files | Held |
+| K1341, K1345, K1346 | Children's mounts, 100 promotions with moved directories, and stops | K1440 to K1445 |
+| K8, K1089, K1360, K1361 | 13 random recoveries with restores, and rehearsals | K1450 |
+| K1364 to K1366 | 171 imports, and a writer's commands beside refused ones | K1451 |
+| K1320 to K1322, K1367 | Slow elections, a controller of 0.3.0, and 21 rotations | K1452 to K1454 |
+| K1224, K1262, K1343 | Only read | |
+
 ## Leads that nobody has tried
 
+- A listing by `force-recover` rewrites the `.recovery` file without a lock, so it may overwrite a concurrent recovery's record.
+- Administrators' commands on one volume may starve each other, as in K1451.
+- With both survivors damaged, the status said that a wiped and replaced node may have the last good copy.
 - A reader's mount through a discard of the whole volume and a full import of an earlier snapshot. By reading, its journal diverges as in K683.
 - A leader that dies between storing `recovered_chunks` and changing the chunk, followed by a restore.
 - `getcwd` may give `ENOENT` on a promoted mount, if the previous writer renamed the directory within its parent.
