@@ -18,4 +18,4 @@ Beside a stopped spare and an election of 6 s, `volume info`, `node list` and `m
 A stopping chunkserver trusts a new leader's count of dependent chunks after 3 s (`kNodeDiscoveryDuration`), although its peers may still be searching.
 Raising that to 10 s would delay every stop after an election. The leader would have to say in its response that it is still waiting, which was not built.
 
-**Test.** `NodeDiscoveryTest.CreationWaitsForNodeThatFindsTheLeaderSlowly` fails without the fix.
+**Test.** `NodeDiscoveryTest.CreationWaitsForNodeThatFindsTheLeaderSlowly` fails without the fix. `NodeThatFindsTheLeaderSlowlyIsListedAsUp` is an expected failure.

@@ -101,6 +101,14 @@ TEST_F(NodeDiscoveryTest, CreationWaitsForNodeThatFindsTheLeaderSlowly) {
   EXPECT_TRUE(Call(kCreateVolume, creation).ok());
 }
 
+// K1320.
+TEST_F(NodeDiscoveryTest, DISABLED_NodeThatFindsTheLeaderSlowlyIsListedAsUp) {
+  ElectLeaderWithLateNode("node0", /*delay=*/6s);
+  const std::string state = DescribeNode("node0").state();
+  ASSERT_THAT(state, testing::AnyOf("up", "down"));
+  EXPECT_EQ(state, "up") << "the running node was listed as down";
+}
+
 // K1453.
 TEST_F(NodeDiscoveryTest, StoppedNodeWithoutPeersDelaysQueriesOnlyBriefly) {
   TestNode& spare = AddNode("spare", "spare");
