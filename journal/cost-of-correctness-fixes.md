@@ -122,7 +122,7 @@ No cost is resolved. The file daemon, and the runs at 24,000 writes/s, were not 
 An earlier set of four runs each was disturbed by the host. Its p50 was 126, 154, 246 and 125 µs for `c03c3123`, whose virtual CPUs waited 5, 4, 57 and 20 s.
 For `a5d4592b` it was 6,062, 4,522, 330 and 130 µs, with waits of 143, 91, 26 and 0 s. In the table's runs, no wait exceeded 0.3 s.
 
-The same commands ran again after the fixes of K1124, K1292, K1306 and K1430, without a volume limit. No read was wrong, and no request failed. In the first pair, the virtual CPUs waited 4 to 6 s for the host.
+The same commands ran again after the fixes of K1124, K1292 and K1306, without a volume limit. No read was wrong, and no request failed. In the first pair, the virtual CPUs waited 4 to 6 s for the host.
 
 | Measure | `c03c3123` | `879419fd` |
 | --- | --- | --- |

@@ -68,9 +68,13 @@ Three further independent tests (model-run) tried the fixes, up to `b21cb70e`. T
 | K1320 to K1322, K1367 | Slow elections, a controller of 0.3.0, and 21 rotations | K1452 to K1454 |
 | K1224, K1262, K1343 | Only read | |
 
+A last one tried the fixes of those regressions, at `879419fd`, and found K1460 and K1461. 44,900 overlapping writes under limits matched a model, and 312 promotions with moved directories and 55 stops held.
+It only read K1410 and K1450 to K1454, and ran their reproductions once.
+
 ## Leads that nobody has tried
 
 - A listing by `force-recover` rewrites the `.recovery` file without a lock, so it may overwrite a concurrent recovery's record.
+- `cleat promote` took 9 to 16 s in 5 of 38 promotions, beside refused renames on the reader. That is probably K1440.
 - Administrators' commands on one volume may starve each other, as in K1451.
 - With both survivors damaged, the status said that a wiped and replaced node may have the last good copy.
 - A reader's mount through a discard of the whole volume and a full import of an earlier snapshot. By reading, its journal diverges as in K683.

@@ -19,7 +19,7 @@ With all three fixes, `run_check.py --duration 330 --seed 1 --scenarios change_l
 
 **Tests.** `test_limit_starvation.py` has one for each cause, and so has `VolumeLimitsTest`. On the unfixed build, those of the first two causes failed in each run, and that of the third in 5 of 8. The simulator's were not run without the fix.
 
-**Cost.** A handle can exceed a limit by 8 MiB more in each direction. Writes that had had their turn were sent together when their dependency permitted, which caused [K1430](k1430-k1431-write-bursts-under-limit.md).
+**Cost.** A handle can exceed a limit by 8 MiB more in each direction. Writes that have had their turn are sent together when their dependency permits, which causes [K1430](k1430-k1431-write-bursts-under-limit.md).
 A handle with a refused request uses a share even if the others use other disks. A client of 0.3.0 has none of these fixes.
 
 **What a limit still costs.** A handle gets only its share. A request above 8 MiB waits for the debt of the previous such request: 12 s for 32 MiB at a sixth of 16 MiB/s, and longer if the handle has other requests.

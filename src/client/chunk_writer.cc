@@ -92,20 +92,14 @@ void ChunkWriter::Release(WriteIndex index) {
   Entry& entry = *FindEntry(index);
   entry.state = State::kHeld;
   if (router_.TryAdmit(entry.write.GetShape())) return HandleAdmission(entry);
-  WaitForAdmission(entry, /*is_readmission=*/false);
-}
-
-void ChunkWriter::WaitForAdmission(Entry& entry, bool is_readmission) {
-  entry.admission_time.reset();
-  auto on_admission = [this, &entry](Duration wait_time) {
+  router_.WaitForAdmission(entry, entry.write.GetShape(), [this, &entry](Duration wait_time) {
     if (entry.write.issue_time) *entry.write.issue_time += wait_time;  // It is not queue time.
     HandleAdmission(entry);
-  };
-  router_.WaitForAdmission(entry, entry.write.GetShape(), on_admission, is_readmission);
+  });
 }
 
 void ChunkWriter::HandleAdmission(Entry& entry) {
-  entry.admission_time = router_.GetClock().Now();
+  entry.is_admitted = true;
   SendIfPossible(entry);
   SendCandidates();
 }
@@ -139,11 +133,7 @@ bool ChunkWriter::IsSendable(const Entry& entry) const {
 }
 
 void ChunkWriter::SendIfPossible(Entry& entry) {
-  if (!entry.admission_time || !IsSendable(entry)) return;
-  if (router_.HasAdmissionExpired(*entry.admission_time)) {
-    over_budget_.erase(entry.index);
-    return WaitForAdmission(entry, /*is_readmission=*/true);
-  }
+  if (!entry.is_admitted || !IsSendable(entry)) return;
   // While it waits at the primary, it holds the windows that independent writes need.
   if (entry.incomplete_dependency_count > 0 && !entry.write.payload.empty()) {
     entry.dependent_reservation = dependent_budget_.TryReserve(GetCost(entry.write.payload.size()));

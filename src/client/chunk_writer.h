@@ -117,7 +117,7 @@ class ChunkWriter {
     RequestId first_completed_below = 0;  // No attempt has had a lower `completed_below`.
     SnapshotId issue_snapshot_id = owner.router_.GetSnapshotId();  // See UnansweredWrite.
     State state = State::kUnreleased;
-    std::optional<Instant> admission_time;  // Unset while it waits for the volume's limits.
+    bool is_admitted = false;  // By the volume's limits.
     bool may_use_reserve = false;
     bool has_repetition = false;         // A Repetition has sent it.
     bool omits_payload = false;          // See kWrite.
@@ -159,7 +159,6 @@ class ChunkWriter {
 
   // Returns null if the write is complete.
   Entry* FindEntry(WriteIndex index) const;
-  void WaitForAdmission(Entry& entry, bool is_readmission);
   void HandleAdmission(Entry& entry);
   // Disregards the volume's limits.
   bool IsSendable(const Entry& entry) const;

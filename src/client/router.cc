@@ -49,15 +49,14 @@ void Router::StartCall(PrimaryCall& call, uint64_t chunk_index, RequestShape sha
 }
 
 void Router::WaitForAdmission(PrimaryCall& call, RequestShape shape,
-                              Callback<void(Duration)> on_admission, bool is_readmission) {
+                              Callback<void(Duration)> on_admission) {
   call.throttle_entry_ = throttle_.RunWhenAdmitted(
       shape,
       [this, start_time = GetClock().Now(), on_admission = std::move(on_admission)]() mutable {
         const Duration wait_time = GetClock().Now() - start_time;
         waits_.Add(ClientWait::kVolumeLimit, wait_time);
         on_admission(wait_time);
-      },
-      is_readmission);
+      });
 }
 
 void Router::StartUnthrottledCall(PrimaryCall& call, uint64_t chunk_index, RequestShape shape,

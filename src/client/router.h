@@ -39,11 +39,7 @@ class Router final : private PrimaryCaller::Listener {
     return !failure_.ok() || throttle_.TryAdmit(shape.payload_bytes);
   }
   void WaitForAdmission(PrimaryCall& call, RequestShape shape,
-                        Callback<void(Duration)> on_admission, bool is_readmission = false);
-  // See VolumeThrottle.
-  bool HasAdmissionExpired(Instant admission_time) const {
-    return failure_.ok() && throttle_.HasAdmissionExpired(admission_time);
-  }
+                        Callback<void(Duration)> on_admission);
   void StartAdmittedCall(PrimaryCall& call, uint64_t chunk_index, RequestShape shape) {
     StartUnthrottledCall(call, chunk_index, shape, &waits_);
   }

@@ -13,30 +13,17 @@ constexpr Duration kQuantum = kLimitCredit / 2;
 // debt.
 constexpr uint64_t kMaxBulkQueuePayloadBytes = kMaxRequestBytes / 4;
 
-constexpr Duration kAdmissionLifetime = kShardBurstDuration / 2;
-// Readmissions must outpace the admissions of the writes that depend on them, or those expire too.
-constexpr int64_t kReadmissionWeight = 4;
-
 // These follow the values of RequestShape::GetFlowIndex.
 constexpr size_t kSerialQueueIndex = RequestShape::kFlowCount;
 constexpr size_t kLargestWriteQueueIndex = kSerialQueueIndex + 1;
 constexpr size_t kLargestReadQueueIndex = kSerialQueueIndex + 2;
 constexpr size_t kReservationQueueIndex = kSerialQueueIndex + 3;
-constexpr size_t kFirstReadmissionQueueIndex = kSerialQueueIndex + 4;
 
 size_t GetQueueIndex(RequestShape shape) {
   if (shape.payload_bytes > kMaxBulkQueuePayloadBytes) {
     return shape.is_read ? kLargestReadQueueIndex : kLargestWriteQueueIndex;
   }
   return shape.is_serial && !shape.IsBulk() ? kSerialQueueIndex : shape.GetFlowIndex();
-}
-
-size_t GetQueueIndex(RequestShape shape, bool is_readmission) {
-  return (is_readmission ? kFirstReadmissionQueueIndex : 0) + GetQueueIndex(shape);
-}
-
-int64_t GetQuantum(bool is_readmission) {
-  return kQuantum.count() * (is_readmission ? kReadmissionWeight : 1);
 }
 
 LimitCost ScaleCost(const LimitCost& cost, double factor) {
@@ -64,32 +51,25 @@ bool VolumeThrottle::TryAdmit(uint64_t payload_bytes) {
   return true;
 }
 
-std::shared_ptr<void> VolumeThrottle::RunWhenAdmitted(RequestShape shape, Callback<> start,
-                                                      bool is_readmission) {
+std::shared_ptr<void> VolumeThrottle::RunWhenAdmitted(RequestShape shape, Callback<> start) {
   CLEAT_COVER("client_request_throttled");
   auto admission = std::make_shared<Callback<>>(std::move(start));
-  queue_.PushBack(GetQueueIndex(shape, is_readmission), GetQuantum(is_readmission),
-                  {.admission = admission, .shape = shape, .is_readmission = is_readmission});
-  if (!is_dispatching_) dispatcher_ = AdmitWaiting();
+  queue_.PushBack(GetQueueIndex(shape), kQuantum.count(), {admission, shape});
+  if (!dispatcher_.IsRunning()) dispatcher_ = AdmitWaiting();
   return admission;
-}
-
-bool VolumeThrottle::HasAdmissionExpired(Instant admission_time) const {
-  return limits_ != VolumeLimits() && clock_.Now() - admission_time > kAdmissionLifetime;
 }
 
 void VolumeThrottle::ReserveShare() {
   if (limits_ == VolumeLimits() || std::exchange(has_queued_reservation_, true)) return;
   queue_.PushBack(kReservationQueueIndex, kQuantum.count(),
                   {.debt = {kQuantum, kQuantum}, .limits = limits_, .is_reservation = true});
-  if (!is_dispatching_) dispatcher_ = AdmitWaiting();
+  if (!dispatcher_.IsRunning()) dispatcher_ = AdmitWaiting();
 }
 
 // Each slice takes a round trip, which must not lower the rate.
 Duration VolumeThrottle::GetSliceCost() const { return std::max(kQuantum, 2 * charge_latency_); }
 
 Task<> VolumeThrottle::AdmitWaiting() {
-  is_dispatching_ = true;
   while (!queue_.IsEmpty()) {
     while (!HasCredit()) co_await credit_returned_.Wait();
     Entry entry = queue_.Pop();
@@ -104,15 +84,12 @@ Task<> VolumeThrottle::AdmitWaiting() {
     const LimitCost slice{std::min(entry.debt.iops_time, GetSliceCost()),
                           std::min(entry.debt.bandwidth_time, GetSliceCost())};
     entry.debt -= slice;
-    if (entry.debt.GetMax() > 0ns) {
-      queue_.PushFront(GetQueueIndex(entry.shape, entry.is_readmission),
-                       GetQuantum(entry.is_readmission), entry);
-    }
+    if (entry.debt.GetMax() > 0ns)
+      queue_.PushFront(GetQueueIndex(entry.shape), kQuantum.count(), entry);
     queue_.Charge(slice.GetMax().count());
     UseCredit(slice);
     if (admission) (*admission)();
   }
-  is_dispatching_ = false;
 }
 
 bool VolumeThrottle::HasCredit() const {

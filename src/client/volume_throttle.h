@@ -32,11 +32,7 @@ class VolumeThrottle {
   bool TryAdmit(uint64_t payload_bytes);
   // Calls `start` once the request may be sent, in order within its flow, and possibly inline.
   // Destroying the result cancels that.
-  [[nodiscard]] std::shared_ptr<void> RunWhenAdmitted(RequestShape shape, Callback<> start,
-                                                      bool is_readmission = false);
-  // Whether a request that is still unsent needs a readmission, which charges it again. Requests
-  // that were admitted over a longer time would together exceed the burst that a primary accepts.
-  bool HasAdmissionExpired(Instant admission_time) const;
+  [[nodiscard]] std::shared_ptr<void> RunWhenAdmitted(RequestShape shape, Callback<> start);
   // Charges one turn without sending a request. To be called on each tick while a primary refuses a
   // request for the limits: its buckets recover only if the other requests leave a share unused.
   void ReserveShare();
@@ -48,7 +44,6 @@ class VolumeThrottle {
     LimitCost debt;       // Set once the request has been admitted.
     VolumeLimits limits;  // Under which `debt` was computed.
     bool is_reservation = false;
-    bool is_readmission = false;
   };
 
   Duration GetSliceCost() const;
@@ -71,7 +66,6 @@ class VolumeThrottle {
   Instant shared_admission_time_ = Instant::min();
   FairQueue<size_t, Entry> queue_;
   bool has_queued_reservation_ = false;
-  bool is_dispatching_ = false;  // Unlike `dispatcher_`, also before its first suspension.
   Duration charge_latency_{};
   double competing_handle_count_ = 1;  // An estimate, from the times of consecutive admissions.
   Condition credit_returned_;
